@@ -423,3 +423,19 @@ A model that wrote none of these changes read them. No promise had changed.
 
 It also made 49 random changes to rows of fifos on three real servers, with subscribers coming and going, and random placement, `--keep` and `--drop`. In 13 it killed the catalog's leader.
 The last reader got every item that was not dropped, once and in order, and no refusal changed an item.
+
+## No blame by guess, for 0.6.0
+
+A model that wrote none of these read them, and tried the fixes on real servers.
+
+| Change | Verdict |
+|---|---|
+| `BlameTest` and `SetAsideTest` (691434ff) | As strict for the new promise. Compared by their names and the random test, each pool whose bad item had to go now has it reported and set aside by order. The tests of the guesses went with their code. |
+| `AgreementTest` | **Weaker in one way, with reason:** the automaton may be idle where each allowed step has a `lossy` drop an item that would fail further on. The excuse holds even if that step drops it for another reason too. Stricter for letters, which must fail beside nine partners. |
+| `MemoryTest`, a step that is too large | An expected failure became the new promise: the takes wait, the buffer is named, and an order frees it. |
+| `LargeItemsTest`, `CoherenceTest` | Stricter: two expected failures now pass, and the index has ten forms. |
+| `HistoryCheckerTest` | Stricter: four guessed letters are no longer allowed, and an order excuses only the item that it names. |
+| `bad_item_costs_good_neighbour`, `bad_run_wedges_buffer` | Stricter: they check the exact sums and letters, and that none went unasked. `bad_records_fill_jobs` goes through the same helper. The other cases of bad items were not read. |
+
+On three servers, 13 expressions over two stored items made a letter only of an item that fails beside any partner. The others were reported as blocked.
+One `dead add`, sent twice at once after a failover and again after a change, cost one of two equal items. A `lossy` kept its item through a failing step, and `expect` refused four kinds of bad put.
