@@ -439,3 +439,17 @@ A model that wrote none of these read them, and tried the fixes on real servers.
 
 On three servers, 13 expressions over two stored items made a letter only of an item that fails beside any partner. The others were reported as blocked.
 One `dead add`, sent twice at once after a failover and again after a change, cost one of two equal items. A `lossy` kept its item through a failing step, and `expect` refused four kinds of bad put.
+
+## Many connectors, for 0.6.0
+
+A model that wrote none of these read them, and tried the work on real servers.
+
+| Change (b5962c04) | Verdict |
+|---|---|
+| `WideInstallTest`, an idle part's sample | As strict: an idle part now gives no report at all. It also checks that a removal is told. |
+| The simulator's `Leadership.compareSample` | As strict. It adds the samples up, so a change or a removal that was never told still fails. It no longer compares the parts' order, which nothing relies on. |
+| The balancer's `World` | The same assertions, on the shortened lists that servers now send. |
+| `PartCountsTest` | It lost only the case of a parameter that can no longer be null. |
+
+With 2,151 connectors, `status --all` listed each once beside a server of 0.5.0, after `upgrade --finish`, after 1,200 undeploys, after all servers were killed and one's first delta was damaged,
+and after `adopt` of copied folders. The items of four connectors were still there. Pages past the end and odd patterns gave empty answers at once.
