@@ -453,3 +453,14 @@ A model that wrote none of these read them, and tried the work on real servers.
 
 With 2,151 connectors, `status --all` listed each once beside a server of 0.5.0, after `upgrade --finish`, after 1,200 undeploys, after all servers were killed and one's first delta was damaged,
 and after `adopt` of copied folders. The items of four connectors were still there. Pages past the end and odd patterns gave empty answers at once.
+
+## Typed facts and the end of level 1, for 0.6.0
+
+A model that wrote none of these read them. On real servers, forgotten names, a demotion, the balancer's switch and a spent `ifVersion` then held among 2,100 connectors: from 0.5.0
+through mixed releases, back to 0.5.0, through `upgrade --finish`, a restart of all and a wiped disk.
+
+| Change | Verdict |
+|---|---|
+| `TrueRefusalsTest`'s case during an upgrade, `RestorePlanTest`'s backup at level 1, and `UpkeepTest`'s level 1, deleted (6d977993, 384df061) | Nothing is lost: each tested only what is written at level 1. `aClusterAtTheFirstLevelIsStoppedWholeAndGetsTheSecond` shows that no server runs at that level. |
+| `RollingUpgradeTest`, the formats of a backup and of each level | Stricter: both levels' formats are exact, where one was only "greater than 5". |
+| `PruningTest` (0ff902bb) | As strict for the rows that pruning deletes. The bound now covers the table of connectors' versions alone, so it is looser by the two other rows. |
