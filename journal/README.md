@@ -165,6 +165,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 
 - [Testing the protocol: a model and a simulator](simulation.md): rare faults, many times a second.
 - [Simulating the real Raft](raft-simulation.md): the product's own core under seeds.
+- [Simulating whole clusters](cluster-simulator.md): blocking code on threads that a seed schedules.
 - [What rare seeds found in the negotiation](rare-seeds.md): failures among a million.
 - [Checking histories](history-check.md): guessing hidden moves from what clients saw.
 - [Checking a run while it is under load](live-check.md): exactly once, for hundreds of millions of items.
