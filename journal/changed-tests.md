@@ -419,6 +419,7 @@ A model that wrote none of these changes read them. No promise had changed.
 | `ConversionTest`, a half-installed change that cannot be finished | As strict: the same words, in a `Stranded` row for an exception. |
 | `StraysTest`, `RestoreTest`, `BacklogCopyTest`, `AdminAnswersTest` | As strict: the same rows, built from typed states. |
 | `OverridesTest`, now `FlagsTest` | Its five tests are unchanged, and it has more. |
+| `ConversionTest`, an item of a change that 0.2.0 left half installed (f7306428) | An expected failure became the opposite assertion. The old one wanted the item in `a->b` to get no place, which would have lost it. |
 | `kept_items_skip_named_buffer` | Stricter than the tester's script: a refusal no longer passes. |
 
 It also made 49 random changes to rows of fifos on three real servers, with subscribers coming and going, and random placement, `--keep` and `--drop`. In 13 it killed the catalog's leader.

@@ -50,7 +50,7 @@ public interface Transport extends Messenger, AutoCloseable {
     /** Learns who is at HOST:PORT, in whichever cluster, and changes nothing. */
     CompletableFuture<Greeting> inquire(String address, Duration timeout);
 
-    /** Whether a socket opens to HOST:PORT, as it does to a process that stands still. False if that cannot be told, as through a proxy. */
+    /** Whether a socket opens to HOST:PORT and then stays silent, as at a process that stands still. False if that cannot be told, as through a proxy. */
     default CompletableFuture<Boolean> isListening(String address, Duration timeout) {
         return CompletableFuture.completedFuture(false);
     }

@@ -12,6 +12,7 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -201,6 +202,21 @@ class TransportTest {
         joiner.setClusterId("airport");
         failureOf(joiner.identify(seed.address(), PATIENCE)).withMessageContaining("belongs to cluster harbour");
         failureOf(joiner.identify("no-port", PATIENCE)).withMessageContaining("HOST:PORT");
+    }
+
+    @Test
+    void onlyAPortThatIsOpenAndSilentIsTakenForAProcessThatStandsStill() throws IOException {
+        Transport asker = start("asker");
+        Transport stranger = start(new TransportOptions("airport", "stranger", ANY_PORT));
+        assertThat(asker.isListening(stranger.address(), PATIENCE).join()).isFalse();
+
+        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String address = HostAndPort.fromParts(silent.getInetAddress().getHostAddress(), silent.getLocalPort())
+                    .toString();
+            Await.eventually(() -> assertThat(
+                            asker.isListening(address, Duration.ofMillis(300)).join())
+                    .isTrue());
+        }
     }
 
     @Test

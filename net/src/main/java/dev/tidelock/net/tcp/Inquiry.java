@@ -15,7 +15,7 @@ final class Inquiry extends Connection {
     /** Completes even if the server is in another cluster. */
     final CompletableFuture<Greeting> greeting = new CompletableFuture<>();
 
-    final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+    volatile boolean opened;
 
     private final String address;
     private final Consumer<String> onAnswer;
@@ -28,7 +28,7 @@ final class Inquiry extends Connection {
 
     @Override
     public void channelActive(ChannelHandlerContext context) throws IOException {
-        opened.complete(true);
+        opened = true;
         sayHello(Hello.ONLY_ASKING);
     }
 
@@ -49,7 +49,6 @@ final class Inquiry extends Connection {
     @Override
     void ended(String reason) {
         var failure = new IOException("cannot reach " + address + ": " + reason);
-        opened.complete(false);
         greeting.completeExceptionally(failure);
         serverId.completeExceptionally(failure);
     }

@@ -181,9 +181,13 @@ public final class NettyTransport implements Transport {
         if (proxied) {
             return CompletableFuture.completedFuture(false);
         }
-        var inquiry = new Inquiry(this, address, timeout, _ -> {});
+        // It outlasts the wait, so that its own end is not taken for an answer.
+        var inquiry = new Inquiry(this, address, timeout.multipliedBy(2), _ -> {});
         dial(address, inquiry);
-        return inquiry.opened;
+        return inquiry.greeting
+                .handle((_, _) -> false)
+                .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(silent -> silent && inquiry.opened);
     }
 
     @Override
