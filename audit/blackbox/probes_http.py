@@ -153,7 +153,8 @@ async def administration(p: Probe) -> None:
         p.expect("sites of the copies", sorted(site_of[each] for each in fragment["copies"]), ["a", "b", "c"])
         for node in set(fragment["nodes"]) & {"in", "out"}:
             p.expect(f"the site of {node}", site_of[fragment["server"]], {"in": "a", "out": "b"}[node])
-    p.expect("buffers", mine["buffers"], [{"name": "in->out", "fill": 1, "capacity": 1000, "fullness": 0.001}])
+    p.expect("buffers", mine["buffers"],
+             [{"name": "in->out", "fill": 1, "items": 1, "capacity": 1000, "fullness": 0.001}])
     for method, names in ("inspect", "buffers deadLetters ports unreachable"), ("describe", "connector nodes ends"):
         p.has(method, (await p.server.call(method, {"connector": p.name})).fields, names)
     for method in "inspect", "describe", "status", "trace":
