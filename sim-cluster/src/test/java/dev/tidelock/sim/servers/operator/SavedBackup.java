@@ -82,12 +82,12 @@ final class SavedBackup {
     }
 
     /** One run of {@code restore}. It throws if that is refused or interrupted. */
-    Restore.Reply restore() {
+    Restore.Reply restore(Map<String, String> sites) {
         List<Backup.Capture> captures = listing.captures();
         var request = new Restore(
                 "restore-" + stage.nextNumber(),
                 listing.formats(),
-                Map.of(),
+                Map.copyOf(sites),
                 captures.stream()
                         .filter(capture -> capture.shard() != Shard.CATALOG)
                         .map(capture ->

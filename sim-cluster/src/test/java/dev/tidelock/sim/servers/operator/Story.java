@@ -15,8 +15,12 @@ import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Story {
     private static final long SWEEP_PATIENCE_NANOS = 90_000 * MILLISECOND;
     private static final int RESTORE_TRIES = 20;
+    private static final Pattern SITE_ADVICE = Pattern.compile("--site (\\w+)=(\\w+)");
 
     private final World world;
     private final List<BooleanSupplier> verdicts = new ArrayList<>();
@@ -246,12 +251,17 @@ public final class Story {
 
     /** As the command says after an interruption: unless {@code status} lists the connectors, run it again. */
     private void restoreUntilDone(Stage stage, SavedBackup backup) {
+        Map<String, String> sites = new TreeMap<>();
         for (int tries = 1; ; tries++) {
             try {
-                world.note("restore ends", backup.restore());
+                world.note("restore ends", backup.restore(sites));
                 return;
             } catch (ClusterException e) {
                 world.note("restore is interrupted", e);
+                Matcher advice = SITE_ADVICE.matcher(String.valueOf(e.getMessage()));
+                if (advice.find()) {
+                    sites.put(advice.group(1), advice.group(2));
+                }
                 world.rest(2000);
                 if (stage.status()
                         .reply()
