@@ -28,7 +28,7 @@ def case() -> Verdict:
         freed = args.meant == "numbers" or (not blocked.letters(c) and blocked.set_aside(c, "c/add", 1))
         c.put("c/add", "good", 1, "y" if args.meant == "texts" else 10, timeoutMs=2000)
         sums, dead = c.drain("c/out")[0], c.drain("c/dead-letter")[0]
-    right = freed and (sums, dead) == ((["yx"], [1]) if args.meant == "texts" else ([11], []))
+    right = freed and ((sums, dead) == (["yx"], [1]) if args.meant == "texts" else (sums, dead) == ([11], []))
     return right, f"the sums are {sums}, and the dead letters are {dead}"
 
 
