@@ -30,12 +30,14 @@ It was dropped, or it lies in a buffer, or its report is lost. Once confirming t
 
 | Known | The retry |
 |---|---|
-| A *sure way*, of syncs, mergers and fifos, brings every job to some take | is free. It cannot have been dropped. |
 | There is a *doubt* since it was offered: a link on the trail failed, a leader changed, or a confirming take got an item without a ticket | is free. Doubts end with their faults. |
+| Otherwise, a *sure way*, of syncs, mergers and fifos, brings every job to some take | is still on its way, and keeps its lease. That starts afresh when a confirming take gets it. |
 | Neither | counts. |
 
 **Wrong guesses.** At first silence was always free, and a job that a `filter` dropped was given out for ever. The first repair counted silence only if the ports were in the buffer's own step and shard.
 It left that loop behind cuts and buffers. It also counted the retries of a confirming take whose item had lost its ticket.
+The second gave a retry on a sure way again, for free. Keyed seed 1301 then gave a job to plain takes for ever, each too late. And a fifo before `work` filled with dead tickets,
+which a worker ran one at a time while the live ones expired behind them (`lapsed_jobs_circle_in_fifo`, found by a model that cross-checked this).
 
 ## What the libraries do
 
@@ -62,8 +64,7 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 ## What remains
 
 - Without a sure way, a retry counts if it waits in a buffer for its whole lease, or if its report is that late on a link that has not failed. Telling those from a drop needs each channel to report what it drops.
-- Beside confirming takes, a plain take's retry is free if a fault loses its report. One that it gets after the lease makes the next untold retry count.
-  Without that, keyed seed 1301 gave a job to plain takes for ever.
+- Beside confirming takes, a plain take's retry is free if a fault loses its report.
 - A frozen worker's takes now get jobs until the keepalive ends its connection, after 20 s. That was half a lease. With 200 takes, one job in 100 missed the old wait of three leases.
 - A retry that a confirming take and a plain one both get, as copies, is free.
 - A worker that confirms nothing, and always crashes, gets its job for ever.

@@ -119,13 +119,15 @@ public final class Ways {
                 Stream.generate(Place::new).limit(fragment.nodes().size()).toList();
         Place failures = new Place();
         failing.add(failures);
+        boolean shedsLetters =
+                fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE);
         for (End end : fragment.ends()) {
             String name = Buffer.nameAt(end.name());
             if (end.kind() == End.Kind.PUSH) {
                 (end.node() == End.NO_NODE ? failures : nodes.get(end.node()))
                         .leadTo(holder(name).entrance, !end.lossy());
             } else if (end.kind() == End.Kind.POP) {
-                holder(name).exit.leadTo(nodes.get(end.node()), true);
+                holder(name).exit.leadTo(nodes.get(end.node()), !shedsLetters);
                 behindEnds.put(end.name(), nodes.get(end.node()));
             } else if (end.kind() == End.Kind.TAKE) {
                 nodes.get(end.node()).takePorts.add(end.name());

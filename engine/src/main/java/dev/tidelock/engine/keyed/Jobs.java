@@ -108,10 +108,6 @@ final class Jobs implements Kind {
         /** The {@link WorkTrail#doubts} when it was offered. Those of an earlier leader are not known. */
         long doubts = -1;
 
-        /** Once a retry has gone free for want of a report: who has got one after its lease. It stands for the next such retry. */
-        @Nullable
-        Standing lateWord;
-
         Job(long id, Line line) {
             this.id = id;
             this.line = line;
@@ -228,13 +224,8 @@ final class Jobs implements Kind {
     @Override
     public void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {
         hasConfirmingTakes |= confirms;
-        Job job = retry == null ? null : unfinished.get(retry.job());
-        if (retry == null || job == null) {
-            return;
-        }
-        if (holderOf(retry) == null) {
-            job.lateWord = job.lateWord == null ? null : job.lateWord.after(confirms);
-        } else if (job.standing.after(confirms) != job.standing) {
+        Job job = retry == null ? null : holderOf(retry);
+        if (job != null && job.standing.after(confirms) != job.standing) {
             job.standing = job.standing.after(confirms);
             if (job.state == State.LEASED) {
                 reported.add(job);
@@ -296,11 +287,14 @@ final class Jobs implements Kind {
             if (expiryAwaitsRounds) {
                 break;
             }
-            if (!expire(leased.getFirst())) {
+            if (isOnItsWay(leased.getFirst())) {
+                lease(leased.removeFirst());
+            } else if (expire(leased.getFirst())) {
+                table.expiredLeases++;
+            } else {
                 readAhead(leased.stream().takeWhile(job -> leaseEndNanos(job) <= table.nowNanos()));
                 break;
             }
-            table.expiredLeases++;
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
@@ -624,7 +618,14 @@ final class Jobs implements Kind {
         if (hasConfirmingTakes && maySpareRetries) {
             table.noteConfirmingTakes();
         }
-        reported.forEach(job -> save(job, State.LEASED));
+        for (Job job : reported) {
+            if (job.standing == Standing.UNCONFIRMED && leased.remove(job)) {
+                // It may have spent its lease in a buffer.
+                lease(job);
+            } else {
+                save(job, State.LEASED);
+            }
+        }
         reported.clear();
     }
 
@@ -775,17 +776,19 @@ final class Jobs implements Kind {
         return job.time + Math.max(leaseNanos, TimeUnit.MILLISECONDS.toNanos(job.toldLeaseMillis));
     }
 
+    /** Such a retry keeps its lease. If it were given again, the buffer in which it waits would fill with dead tickets. */
+    private boolean isOnItsWay(Job job) {
+        return job.standing == Standing.UNCLAIMED
+                && table.store.hasConfirmingTakes()
+                && trail.hasSureWay()
+                && job.doubts == trail.doubts();
+    }
+
     /** Returns false while what is to leave is on disk. */
     private boolean expire(Job job) {
-        boolean mayGoUntold = table.store.hasConfirmingTakes() && (trail.hasSureWay() || job.doubts != trail.doubts());
-        boolean untold = job.standing == Standing.UNCLAIMED;
-        boolean counts = job.standing.counts(mayGoUntold) || (untold && job.lateWord == Standing.DELIVERED);
-        if (counts && !fail(job, EXPIRED, 0, maySpareRetries)) {
-            return false;
-        }
-        job.lateWord = untold && !counts ? Standing.UNCLAIMED : null;
-        if (counts) {
-            return true;
+        boolean mayGoUntold = table.store.hasConfirmingTakes() && job.doubts != trail.doubts();
+        if (job.standing.counts(mayGoUntold)) {
+            return fail(job, EXPIRED, 0, maySpareRetries);
         }
         table.part.context.count(Counter.UNCOUNTED_RETRIES);
         job.attempts--;

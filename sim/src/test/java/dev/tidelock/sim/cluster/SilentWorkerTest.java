@@ -157,16 +157,24 @@ class SilentWorkerTest {
     }
 
     @Test
-    void aRetryThatNobodyHasTakenFromABufferIsFree() {
-        Lockstep cluster = new Way("fifo<4>(w, work)", "work=1").deploy();
-        confirming(cluster, "silent").take();
-        putJob(cluster, 7000);
+    void aRetryKeepsItsLeaseWhileItWaitsInABuffer() {
+        Lockstep cluster = new Way("fifo<9>(w, work)", "work=1").deploy();
+        Service worker = confirming(cluster, "slow");
+        worker.take();
+        putJob(cluster, 6950);
+        worker.takeAll(2);
+        cluster.run(900);
+        cluster.open("result").put(Value.json("{\"ticket\":\"" + ticket(worker) + "\",\"value\":0}"));
+        Service out = cluster.open("out");
+        out.take();
+        cluster.run(50);
 
-        assertThat(failures(cluster)).isEmpty();
+        assertThat(attempts(worker)).containsExactly(1, 2);
+        assertThat(out.taken).hasSize(1);
     }
 
     @Test
-    void unlessAnotherKindOfTakeGetsItLate() {
+    void andCountsIfAnotherKindOfTakeGetsItThere() {
         Lockstep cluster = new Way("fifo1(w, work)", "work=0").deploy();
         confirming(cluster, "idle");
         Service slow = cluster.open("work");
