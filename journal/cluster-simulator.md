@@ -40,13 +40,15 @@ Two mends were wrong. Holding back a thread that was woken from outside hung all
 
 ## Cost
 
-A seed simulates about 20 s, with some 20,000 messages, and takes about 2 s of a core on a machine whose 32 cores were all busy. 500 seeds took 228 s on four. The profile is flat: JSON has 18%, and the steward's rounds 11%.
+A seed simulates about 20 s, with some 20,000 messages, and takes about 2 s of a core on a machine whose 32 cores were all busy. 500 seeds took 228 s on four, and 620 took 170 s with the second compiler, when the machine was quieter. The profile is flat: JSON has 18%, and the steward's rounds 11%.
 The second compiler took 134 of 225 processor seconds in a run of 40 seeds, so short runs go without it.
 
 ## The judges
 
 `AdminModel` makes one call at a time. Here calls overlap and some never get an answer, so `NameModel` searches for an order, as a checker of linearizability does. Counts are judged by conservation: the acknowledged items
 that are missing must equal what purges, forced undeploys and `dead drop` said, or exceed it only if one of those ended unknown.
+
+The check that each admin method succeeds showed that `dead add` and the storing of a backup's chunks never had in 500 seeds. One connector now has a filter behind its queue, and bulky seeds end with a backlog.
 
 These guesses of the judges were wrong, and the product right: a forgotten name that kept nothing needs no `--reuse`; a stray part is kept after a recovery; a change is refused when the definition was lost with the catalog.
 

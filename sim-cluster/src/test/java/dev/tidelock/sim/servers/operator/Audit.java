@@ -20,6 +20,7 @@ final class Audit {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final int TRIES = 40;
+    private static final int BACKLOG_ITEMS = 120;
 
     private final Stage stage;
     private final World world;
@@ -82,6 +83,15 @@ final class Audit {
         }
     }
 
+    /** With so many bulky items that some go to chunks. */
+    void fillBacklog() {
+        deployFreely();
+        var writer = new Client(stage, tenant, Ledger.IN);
+        for (int count = 0; count < BACKLOG_ITEMS; count++) {
+            var _ = complete(writer);
+        }
+    }
+
     void crossWire() {
         CompletableFuture<Long> put = begin(Ledger.WIRE_IN);
         require(begin(Ledger.WIRE_OUT).join().equals(put.join()), "the wire delivers another item: " + tenant.name);
@@ -96,7 +106,7 @@ final class Audit {
             if (status.connectors().getFirst().buffers().stream()
                     .anyMatch(buffer -> buffer.name().equals(Shape.BAD_WAY)
                             && Long.valueOf(0).equals(buffer.fill()))) {
-                return tenant.listLetters().require("dead list").letters().stream()
+                return allLetters().stream()
                         .map(letter -> Client.itemIn(letter.value()))
                         .toList();
             }
@@ -106,9 +116,7 @@ final class Audit {
 
     /** Empties it, and asks to forget it while a last step may come. The model judges what runs after a refusal. */
     void raceToForget() {
-        List<String> ids = tenant.listLetters().require("dead list").letters().stream()
-                .map(Dead.Letter::id)
-                .toList();
+        List<String> ids = allLetters().stream().map(Dead.Letter::id).toList();
         if (!ids.isEmpty()) {
             stage.desk
                     .ask("dead drop", admin -> admin.dropDead(new Dead.Choice(tenant.name, ids)))
@@ -129,6 +137,17 @@ final class Audit {
         last.forEach(Client::abandon);
         var _ = shape();
         world.sleep(300 * MILLISECOND);
+    }
+
+    private List<Dead.Letter> allLetters() {
+        List<Dead.Letter> letters = new ArrayList<>();
+        String after = null;
+        do {
+            Dead.Page page = tenant.listLetters(after).require("dead list");
+            letters.addAll(page.letters());
+            after = page.next();
+        } while (after != null);
+        return letters;
     }
 
     private CompletableFuture<Long> begin(String port) {

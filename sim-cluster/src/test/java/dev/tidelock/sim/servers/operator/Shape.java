@@ -1,5 +1,6 @@
 package dev.tidelock.sim.servers.operator;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.model.Connector;
@@ -17,7 +18,9 @@ import java.util.Objects;
  * run from the one to the other. Its number is in its settings, so that {@code describe} shows it.
  */
 record Shape(int number, int capacity, List<String> sites) {
-    static final String QUEUE = "in->out";
+    /** The connector in which an expression reads the queue. It passes every item, and lets `dead add` set one aside. */
+    static final String FILTERED = "beta";
+
     static final String BAD_WAY = "bad->x";
     static final int LARGEST = 100_000;
 
@@ -28,8 +31,9 @@ record Shape(int number, int capacity, List<String> sites) {
     static final Connector JUDGED = compile("main(in, out, p, q) { fifo<" + LARGEST + ">(in, out) sync(p, q) }");
 
     private static final long FIRST_PATIENCE_MS = 1001;
-    private static final Map<Integer, Connector> BY_CAPACITY =
-            Map.of(3, whole(3), 8, whole(8), LARGEST, whole(LARGEST));
+    private static final Map<Integer, Connector> PLAIN_QUEUES = byCapacity("(in, out)");
+    private static final Map<Integer, Connector> FILTERED_QUEUES =
+            byCapacity("(in, y) filter<\"value != null\">(y, out)");
 
     static Shape draw(World world, int number) {
         return new Shape(
@@ -41,6 +45,10 @@ record Shape(int number, int capacity, List<String> sites) {
     /** Compiles on real threads, which no run may wait for. */
     static void prepare() {
         Expressions.warmUp();
+    }
+
+    static String queueOf(String name) {
+        return name.equals(FILTERED) ? "in->y" : "in->out";
     }
 
     static int numberIn(Settings settings) {
@@ -57,7 +65,7 @@ record Shape(int number, int capacity, List<String> sites) {
                         at("q", sites.getLast()));
         return new Deploy(
                 name,
-                Objects.requireNonNull(BY_CAPACITY.get(capacity)),
+                Objects.requireNonNull((name.equals(FILTERED) ? FILTERED_QUEUES : PLAIN_QUEUES).get(capacity)),
                 rules,
                 Settings.DEFAULT.withPatienceMs(FIRST_PATIENCE_MS + number),
                 false,
@@ -71,9 +79,13 @@ record Shape(int number, int capacity, List<String> sites) {
         return new PlacementRule(node, site, null, false);
     }
 
-    private static Connector whole(int capacity) {
-        return compile("main(in, out, bad, never, p, q) { fifo<" + capacity
-                + ">(in, out) fifo<64>(bad, x) filter<\"value.ok\">(x, never) sync(p, q) }");
+    private static Map<Integer, Connector> byCapacity(String queue) {
+        return Maps.toMap(List.of(3, 8, LARGEST), capacity -> whole(capacity, queue));
+    }
+
+    private static Connector whole(int capacity, String queue) {
+        return compile("main(in, out, bad, never, p, q) { fifo<" + capacity + ">" + queue
+                + " fifo<64>(bad, x) filter<\"value.ok\">(x, never) sync(p, q) }");
     }
 
     private static Connector compile(String main) {

@@ -47,7 +47,9 @@ final class Stage {
         this.world = world;
         cluster = new Cluster(world, Release.newestLevel() - (world.mix.beginsAtEarlierLevel ? 1 : 0));
         desk = new Desk(world, cluster);
-        Stream.of("alpha", "beta").limit(world.mix.connectors).forEach(name -> tenants.add(new Tenant(this, name)));
+        Stream.of("alpha", Shape.FILTERED)
+                .limit(world.mix.connectors)
+                .forEach(name -> tenants.add(new Tenant(this, name)));
     }
 
     /** Healing waits for its end. */

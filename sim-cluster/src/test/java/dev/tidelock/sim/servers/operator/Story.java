@@ -63,7 +63,11 @@ public final class Story {
             var _ = new Healing(stage).run();
         }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
-        if (disaster == null && world.chance(0.15)) {
+        if (disaster == null && world.mix.bulky) {
+            stage.backups.clear();
+            new Audit(stage, stage.anyTenant()).fillBacklog();
+        }
+        if (disaster == null && (world.mix.bulky || world.chance(0.15))) {
             stage.backups.add(SavedBackup.take(stage)
                     .orElseThrow(() -> new AssertionError("a backup fails in a healthy cluster")));
         }

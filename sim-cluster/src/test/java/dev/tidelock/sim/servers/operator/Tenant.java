@@ -179,7 +179,7 @@ final class Tenant {
 
     void purge() {
         noteDrop(
-                use("purge", admin -> admin.purge(new Purge(name, Shape.QUEUE))),
+                use("purge", admin -> admin.purge(new Purge(name, Shape.queueOf(name)))),
                 Set.of(Ledger.IN),
                 Purge.Reply::dropped);
     }
@@ -188,14 +188,14 @@ final class Tenant {
         return use("move to " + server, admin -> admin.move(new Move(name, server, server == null)));
     }
 
-    Answer<Dead.Page> listLetters() {
-        return stage.desk.ask("dead list " + name, admin -> admin.listDead(new Dead.Listing(name, null, false)));
+    Answer<Dead.Page> listLetters(@Nullable String after) {
+        return stage.desk.ask("dead list " + name, admin -> admin.listDead(new Dead.Listing(name, after, false)));
     }
 
     /** Makes a letter of the first item of the queue, unless the reader gets it first. */
     void setAside() {
         stage.desk
-                .ask("dead first " + name, admin -> admin.firstItem(new Dead.Look(name, Shape.QUEUE, false)))
+                .ask("dead first " + name, admin -> admin.firstItem(new Dead.Look(name, Shape.queueOf(name), false)))
                 .reply()
                 .ifPresent(first -> {
                     var request = new Dead.Addition(name, first.buffer(), first.item());
@@ -210,7 +210,7 @@ final class Tenant {
     void releaseLetters(boolean retry) {
         int releasesAtListing = releases;
         boolean idleAtListing = releasesUnderWay == 0;
-        List<String> ids = listLetters().reply().stream()
+        List<String> ids = listLetters(null).reply().stream()
                 .flatMap(page -> page.letters().stream())
                 .filter(letter -> Shape.BAD_WAY.equals(letter.buffer()) && world.chance(0.7))
                 .map(Dead.Letter::id)
