@@ -436,7 +436,7 @@ A model that wrote none of these read them, and tried the fixes on real servers.
 | `MemoryTest`, a step that is too large | An expected failure became the new promise: the takes wait, the buffer is named, and an order frees it. |
 | `LargeItemsTest`, `CoherenceTest` | Stricter: two expected failures now pass, and the index has ten forms. |
 | `HistoryCheckerTest` | Stricter: four guessed letters are no longer allowed, and an order excuses only the item that it names. |
-| `bad_item_costs_good_neighbour`, `bad_run_wedges_buffer` | Stricter: they check the exact sums and letters, and that none went unasked. `bad_records_fill_jobs` goes through the same helper. The other cases of bad items were not read. |
+| `bad_item_costs_good_neighbour`, `bad_run_wedges_buffer` | Stricter: they check the exact sums and letters, and that none went unasked. `bad_records_fill_jobs` goes through the same function. The other cases of bad items were not read. |
 
 On three servers, 13 expressions over two stored items made a letter only of an item that fails beside any partner. The others were reported as blocked.
 One `dead add`, sent twice at once after a failover and again after a change, cost one of two equal items. A `lossy` kept its item through a failing step, and `expect` refused four kinds of bad put.
