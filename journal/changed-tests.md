@@ -465,3 +465,14 @@ through mixed releases, back to 0.5.0, through `upgrade --finish`, a restart of 
 | `TrueRefusalsTest`'s case during an upgrade, `RestorePlanTest`'s backup at level 1, and `UpkeepTest`'s level 1, deleted (6d977993, 384df061) | Nothing is lost: each tested only what is written at level 1. `aClusterAtTheFirstLevelIsStoppedWholeAndGetsTheSecond` shows that no server runs at that level. |
 | `RollingUpgradeTest`, the formats of a backup and of each level | Stricter: both levels' formats are exact, where one was only "greater than 5". |
 | `PruningTest` (0ff902bb) | As strict for the rows that pruning deletes. The bound now covers the table of connectors' versions alone, so it is looser by the two other rows. |
+
+## Patience, proven limits and three tests that had fallen behind
+
+No second model had read these when they were made.
+
+| Test | Change |
+|---|---|
+| `TwoPartnersTest`, `NearStepsTest`, `two_partner_put_starves --period 6` | Partners that come seconds apart are served with a patience that spans them, within the same times, and no longer by default. The default must now hold a rival for at most 1 s. |
+| `RenumberingTest`, `ErasedWorkersTest`, `ForksTest`, `ConversionTest` | One expected failure in each became a test of the proven limit. |
+| `CatalogWriterTest` | It waits for the turn in which the rows are shared, with which it raced. |
+| `SimulationTest` | Its connectors have no jobs, so `KeyedTest` demands that a retry goes uncounted. |

@@ -178,7 +178,7 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost, bo
         }
         return lossless
                 ? ". Most of its copies are intact, so nothing is lost, " + condition() + "."
-                : ". What only they saved is lost: acknowledged items may vanish or be delivered twice.";
+                : ". Data may be lost with them: acknowledged items may vanish or be delivered twice.";
     }
 
     String outcome() {

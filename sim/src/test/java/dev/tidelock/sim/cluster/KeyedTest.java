@@ -70,6 +70,7 @@ class KeyedTest {
         Seeds seeds = Seeds.run(Simulation::runKeyed, 1, 60);
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThan(56);
+        assertThat(seeds.totals().get("uncounted_retries")).isPositive();
     }
 
     @Test

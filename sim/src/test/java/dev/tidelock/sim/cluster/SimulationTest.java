@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,8 @@ class SimulationTest {
 
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS * 98 / 100);
-        assertThat(seeds.totals())
+        // These connectors have no jobs. KeyedTest's seeds must take that path.
+        assertThat(Maps.filterKeys(seeds.totals(), name -> !name.equals("uncounted_retries")))
                 .containsKeys(Moments.all().toArray(String[]::new))
                 .containsKeys(
                         "client cancels",

@@ -37,6 +37,8 @@ class CatalogWriterTest {
 
         commitSecond.run();
         second.join();
+        // The rows are shared in a turn of their own, which this one follows.
+        writer.update(_ -> {});
         assertThat(writer.ahead()).isSameAs(machine.catalog());
     }
 }
