@@ -33,6 +33,7 @@ public final class LivePart {
     public final PartStore store;
     public final PartLocations partLocations;
     public final LogicalClock clock;
+    public final TimeOfDay timeOfDay;
 
     /** Each move raises the term, so the other parts take it for a failover. */
     public final Chain self;
@@ -81,6 +82,7 @@ public final class LivePart {
         this.tracers = new Tracers(store.location().origin(), store.steps());
         this.partLocations = new PartLocations(store);
         this.clock = new LogicalClock(this);
+        this.timeOfDay = new TimeOfDay(this);
         this.revisions = new Revisions(this);
         Effect.Locate own = store.location();
         this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());

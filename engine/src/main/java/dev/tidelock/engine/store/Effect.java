@@ -170,6 +170,9 @@ public sealed interface Effect {
     /** The connector's logical time when the part closed its ports. */
     record Time(long nanos) implements Effect {}
 
+    /** The latest time of day that a step of the part has used. Only from level 3 on. */
+    record TimeOfDay(long epochMillis) implements Effect {}
+
     /** Those saved requests no longer wait. One that is settled needs no withdrawal. */
     record Withdraw(int end, int lane, long firstSeq, long lastSeq) implements Effect {}
 

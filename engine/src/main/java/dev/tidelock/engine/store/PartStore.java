@@ -50,6 +50,7 @@ public final class PartStore {
     private List<String> savesForSuccessor = List.of();
     private long steps;
     private long timeNanos;
+    private long epochMillis;
 
     private record Coordinator(int region, int shard) {
         static Coordinator of(RoundId round) {
@@ -132,6 +133,11 @@ public final class PartStore {
     /** See {@link Effect.Time}. It is 0 if none was saved. */
     public long timeNanos() {
         return timeNanos;
+    }
+
+    /** See {@link Effect.TimeOfDay}. It is 0 if none was saved. */
+    public long epochMillis() {
+        return epochMillis;
     }
 
     public long steps() {
@@ -321,6 +327,7 @@ public final class PartStore {
             case Effect.Orphan orphan -> orphans.add(orphan);
             case Effect.Locate locate -> locations.put(locate.origin(), locate);
             case Effect.Time time -> timeNanos = time.nanos();
+            case Effect.TimeOfDay time -> epochMillis = time.epochMillis();
             case Effect.SaveForSuccessor saving -> savesForSuccessor = saving.ports();
             case Effect.Enter enter -> {
                 stage = enter.stage();
@@ -398,6 +405,9 @@ public final class PartStore {
         }
         if (timeNanos != 0) {
             out.accept(new Effect.Time(timeNanos));
+        }
+        if (epochMillis != 0) {
+            out.accept(new Effect.TimeOfDay(epochMillis));
         }
         peerRecoveries.forEach((end, recovery) -> out.accept(new Effect.PeerRecovery(end, recovery)));
         revisions.values().forEach(out);

@@ -132,6 +132,7 @@ public final class RecordReader {
             case Format.SINCE, Format.SINCE_ARRIVAL ->
                 new Effect.Since(end(), small(), number(), number(), tag == Format.SINCE_ARRIVAL);
             case Format.TIME -> new Effect.Time(number());
+            case Format.TIME_OF_DAY -> new Effect.TimeOfDay(number());
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.UNSEAL -> new Effect.Unseal(end(), number(), list(() -> requireNonNull(value())));

@@ -134,6 +134,7 @@ public final class RecordWriter {
             }
             case Effect.Returns returns -> numbers(Format.RETURNS, returns.awaited() ? 1 : 0);
             case Effect.Time time -> numbers(Format.TIME, time.nanos());
+            case Effect.TimeOfDay time -> numbers(Format.TIME_OF_DAY, time.epochMillis());
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
             case Effect.Await await -> await(await);
             case Effect.Since since -> {
