@@ -8,6 +8,7 @@
   <name>Tidelock</name>
 
   <modules>
+    <module>keys</module>
     <module>model</module>
     <module>treo</module>
     <module>automaton</module>
@@ -37,6 +38,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>dev.tidelock</groupId>
+        <artifactId>tidelock-keys</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>dev.tidelock</groupId>
         <artifactId>tidelock-model</artifactId>

@@ -11,6 +11,10 @@
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
   <dependencies>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-keys</artifactId>
+    </dependency>
     <!-- A user's project would otherwise get gRPC's choices: Guava for Android, and part of Netty in another version. -->
     <dependency>
       <groupId>com.google.guava</groupId>

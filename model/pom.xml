@@ -9,6 +9,10 @@
   <artifactId>tidelock-model</artifactId>
   <dependencies>
     <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-keys</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

@@ -21,7 +21,7 @@ class Completed(_message.Message):
     def __init__(self, first_seq: _Optional[int] = ..., steps: _Optional[_Iterable[int]] = ..., values: _Optional[_Iterable[bytes]] = ..., opaque: bool = ..., negotiated: bool = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["code", "generation", "message", "next_seq"]
+    __slots__ = ["code", "generation", "message", "next_seq", "partitioning", "port"]
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BAD_REQUEST: Error.Code
@@ -36,16 +36,22 @@ class Error(_message.Message):
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     NO_SUCH_PORT: Error.Code
     OTHER_CLUSTER: Error.Code
+    PARTITIONING_FIELD_NUMBER: _ClassVar[int]
+    PORT_FIELD_NUMBER: _ClassVar[int]
+    REPARTITIONED: Error.Code
     SUPERSEDED: Error.Code
     TOO_LARGE: Error.Code
     TOO_MANY: Error.Code
     UNAUTHENTICATED: Error.Code
     WRONG_DIRECTION: Error.Code
+    WRONG_PARTITION: Error.Code
     code: Error.Code
     generation: int
     message: str
     next_seq: int
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ..., next_seq: _Optional[int] = ...) -> None: ...
+    partitioning: Partitioning
+    port: str
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ..., next_seq: _Optional[int] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., port: _Optional[str] = ...) -> None: ...
 
 class Feed(_message.Message):
     __slots__ = ["first_seq", "most_bytes_per_second", "position", "server", "shard"]
@@ -74,7 +80,7 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "session", "stay", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "resume", "session", "stay", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -86,6 +92,7 @@ class Open(_message.Message):
     IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
     LOST_LEADER_FIELD_NUMBER: _ClassVar[int]
     NEAR_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_EPOCH_FIELD_NUMBER: _ClassVar[int]
     PORT_FIELD_NUMBER: _ClassVar[int]
     PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     RECONNECTS_FIELD_NUMBER: _ClassVar[int]
@@ -105,6 +112,7 @@ class Open(_message.Message):
     is_put_port: bool
     lost_leader: str
     near: str
+    partition_epoch: int
     port: str
     protocol: int
     reconnects: bool
@@ -113,7 +121,7 @@ class Open(_message.Message):
     stay: bool
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ...) -> None: ...
 
 class Opened(_message.Message):
     __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed", "saved_through", "saves_requests", "withdrawn"]
@@ -142,6 +150,26 @@ class Opened(_message.Message):
     saves_requests: bool
     withdrawn: bool
     def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ...) -> None: ...
+
+class Partitioning(_message.Message):
+    __slots__ = ["by", "count", "epoch", "field", "is_put_port"]
+    class By(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    BY_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    FIELD: Partitioning.By
+    FIELD_FIELD_NUMBER: _ClassVar[int]
+    IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
+    ITEM: Partitioning.By
+    TICKET: Partitioning.By
+    WRITER: Partitioning.By
+    by: Partitioning.By
+    count: int
+    epoch: int
+    field: str
+    is_put_port: bool
+    def __init__(self, count: _Optional[int] = ..., epoch: _Optional[int] = ..., is_put_port: bool = ..., by: _Optional[_Union[Partitioning.By, str]] = ..., field: _Optional[str] = ...) -> None: ...
 
 class Puts(_message.Message):
     __slots__ = ["cancelled", "first_seq", "opaque", "timeout_ms", "values", "waited_ms"]

@@ -23,23 +23,25 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     /** `verify` judges the engine, so it must share nothing with it but the model. Nothing may use `sim`. */
     private static final Map<String, List<String>> MAY_USE = Map.ofEntries(
-            Map.entry("model", List.of()),
-            Map.entry("treo", List.of("model", "automaton")),
-            Map.entry("automaton", List.of("model")),
-            Map.entry("compiler", List.of("model", "automaton")),
-            Map.entry("engine", List.of("model", "automaton")),
+            Map.entry("keys", List.of()),
+            Map.entry("model", List.of("keys")),
+            Map.entry("treo", List.of("keys", "model", "automaton")),
+            Map.entry("automaton", List.of("keys", "model")),
+            Map.entry("compiler", List.of("keys", "model", "automaton")),
+            Map.entry("engine", List.of("keys", "model", "automaton")),
             Map.entry("net", List.of()),
             Map.entry("replication", List.of("net")),
-            Map.entry("client", List.of()),
-            Map.entry("cluster", List.of("model", "automaton", "compiler", "engine", "net", "replication")),
+            Map.entry("client", List.of("keys")),
+            Map.entry("cluster", List.of("keys", "model", "automaton", "compiler", "engine", "net", "replication")),
             Map.entry(
                     "server",
-                    List.of("model", "treo", "compiler", "engine", "net", "replication", "cluster", "client")),
-            Map.entry("verify", List.of("model")),
-            Map.entry("bench", List.of("model", "treo", "client", "verify")),
+                    List.of("keys", "model", "treo", "compiler", "engine", "net", "replication", "cluster", "client")),
+            Map.entry("verify", List.of("keys", "model")),
+            Map.entry("bench", List.of("keys", "model", "treo", "client", "verify")),
             Map.entry(
                     "cli",
                     List.of(
+                            "keys",
                             "model",
                             "treo",
                             "automaton",

@@ -27,6 +27,10 @@ public final class TidelockException extends RuntimeException {
         FORGOTTEN,
         /** The cluster has been restored or adopted, or is another one. It may lack what this session did. */
         OTHER_CLUSTER,
+        /** The put was sent to one partition by name, and its key belongs to another. */
+        WRONG_PARTITION,
+        /** The connector's partitions or key have changed. Unanswered operations may or may not have happened. */
+        REPARTITIONED,
         /** No server answered in time. Whatever was asked may or may not have happened. */
         UNREACHABLE,
         /** The session has ended, or its connection was closed. Unanswered operations may or may not have happened. */
@@ -70,7 +74,7 @@ public final class TidelockException extends RuntimeException {
     TidelockException inDoubt() {
         return switch (code) {
             case FORGOTTEN -> new TidelockException(code, String.valueOf(getMessage()), nextSeq, true);
-            case SUPERSEDED, OTHER_CLUSTER, UNREACHABLE, CLOSED -> this;
+            case SUPERSEDED, OTHER_CLUSTER, REPARTITIONED, UNREACHABLE, CLOSED -> this;
             default ->
                 new TidelockException(Code.CLOSED, "the session ended before the outcome was known: " + getMessage());
         };
@@ -90,6 +94,8 @@ public final class TidelockException extends RuntimeException {
             case SUPERSEDED -> Code.SUPERSEDED;
             case FORGOTTEN -> Code.FORGOTTEN;
             case OTHER_CLUSTER -> Code.OTHER_CLUSTER;
+            case WRONG_PARTITION -> Code.WRONG_PARTITION;
+            case REPARTITIONED -> Code.REPARTITIONED;
             default -> Code.INTERNAL;
         };
         return new TidelockException(code, error.getMessage(), error.getNextSeq(), false);

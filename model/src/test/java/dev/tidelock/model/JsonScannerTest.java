@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import dev.tidelock.keys.JsonScanner;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;

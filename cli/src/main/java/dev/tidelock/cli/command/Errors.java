@@ -79,7 +79,7 @@ final class Errors {
     private static Failure of(TidelockException error) {
         String message = String.valueOf(error.getMessage());
         return switch (error.code()) {
-            case BAD_REQUEST, NOT_FOUND, WRONG_DIRECTION, GONE, TOO_LARGE -> Failure.badInput(message);
+            case BAD_REQUEST, NOT_FOUND, WRONG_DIRECTION, WRONG_PARTITION, GONE, TOO_LARGE -> Failure.badInput(message);
             case UNAUTHENTICATED -> Failure.refused(message + "\n  TIDELOCK_TOKEN must hold a token of this cluster.");
             case FORBIDDEN, CONFLICT, TOO_MANY -> Failure.refused(message);
             case UNREACHABLE ->
@@ -89,7 +89,7 @@ final class Errors {
                                 : message
                                         + "\n  `tidelock up` starts a local cluster; --cluster or TIDELOCK_CLUSTER names"
                                         + " another. One with TLS needs TIDELOCK_CA.");
-            case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, CLOSED, INTERNAL -> Failure.unknown(message);
+            case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, REPARTITIONED, CLOSED, INTERNAL -> Failure.unknown(message);
         };
     }
 }

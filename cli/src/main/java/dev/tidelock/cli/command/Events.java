@@ -197,7 +197,7 @@ final class Events implements Callback, AutoCloseable {
         add(
                 switch (error.code()) {
                     case UNREACHABLE, CLOSED, INTERNAL -> new Unknown(seq, String.valueOf(error.getMessage()), false);
-                    case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER ->
+                    case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, REPARTITIONED ->
                         new Unknown(seq, String.valueOf(error.getMessage()), true);
                     default -> new Rejected(seq, error);
                 });

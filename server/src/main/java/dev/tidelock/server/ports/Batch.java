@@ -9,7 +9,7 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Session;
-import dev.tidelock.model.JsonScanner;
+import dev.tidelock.keys.JsonScanner;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;

@@ -1,4 +1,4 @@
-package dev.tidelock.model;
+package dev.tidelock.keys;
 
 import com.google.common.base.Utf8;
 import java.lang.invoke.MethodHandles;
@@ -11,7 +11,7 @@ import java.util.HexFormat;
  * Checks <i>plain</i> JSON and finds its fields in place, for the path of a put, where making a parser costs more than the rest of a step.
  * Plain JSON is nested at most 64 deep, its names and numbers are short, and its names have no escapes.
  *
- * <p>All that it accepts, {@link JsonParsers} must accept and read alike. It rejects nothing: any other text is for those to judge.
+ * <p>All that it accepts, the servers' parsers must accept and read alike. It rejects nothing: any other text is for those to judge.
  */
 public final class JsonScanner {
     /** In place of an offset: the text is not plain JSON. */
@@ -36,7 +36,12 @@ public final class JsonScanner {
 
     /** Where the value of an object's field begins. Of a repeated name, the last counts. */
     public static int findField(byte[] text, byte[] name) {
-        int at = skipSpace(text, 0);
+        return findField(text, 0, name);
+    }
+
+    /** The same for the object that begins at {@code start}. */
+    public static int findField(byte[] text, int start, byte[] name) {
+        int at = skipSpace(text, start);
         int found = ABSENT;
         for (char before = '{'; byteAt(text, at) == before; before = ',') {
             int nameStart = skipSpace(text, at + 1);
