@@ -3,7 +3,9 @@ package dev.tidelock.compiler;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Connector;
@@ -12,6 +14,7 @@ import dev.tidelock.model.Connector.Port;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Rule.Assignment;
@@ -19,8 +22,10 @@ import dev.tidelock.model.Term;
 import dev.tidelock.model.Times;
 import dev.tidelock.model.Value;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -63,9 +68,38 @@ public final class ConnectorCheck {
                 throw new PlanException("channel " + index + " (" + shown(channel.origin()) + "): " + e.getMessage());
             }
         }
+        checkServedPorts(connector);
         return check.expressions.stream()
                 .mapToLong(expression -> Expressions.heapBytes(expression.text()))
                 .sum();
+    }
+
+    private static void checkServedPorts(Connector connector) {
+        Map<Integer, Channel> served = new HashMap<>();
+        for (Channel channel : connector.channels()) {
+            if (channel.primitive() instanceof Primitive.Keyed keyed && keyed.servesByName()) {
+                served.put(channel.outputs().getFirst(), channel);
+            }
+        }
+        if (served.isEmpty()) {
+            return;
+        }
+        Multiset<Integer> uses = HashMultiset.create();
+        connector.channels().forEach(channel -> uses.addAll(Wiring.ends(channel)));
+        Multiset<Integer> ports = HashMultiset.create(Lists.transform(connector.ports(), Port::node));
+        for (Port port : connector.ports()) {
+            if (port.operation() == Operation.TAKE && ports.count(port.node()) == 1 && uses.count(port.node()) == 1) {
+                served.remove(port.node());
+            }
+        }
+        served.forEach((node, channel) -> {
+            throw new PlanException(
+                    "%s: the output '%s' of %s must be a port that nothing else reads or writes, since each client gets items of its own"
+                            .formatted(
+                                    shown(channel.origin()),
+                                    connector.nodes().get(node),
+                                    ((Primitive.Keyed) channel.primitive()).source()));
+        });
     }
 
     private static void checkNames(List<String> names, String what) {

@@ -93,6 +93,9 @@ public interface Session {
     /** Says, before the first take, that its client confirms the retries of jobs that it gets. */
     default void confirmRetries() {}
 
+    /** Says, before the first take, that nobody will come back under this name. No log then keeps items for it. */
+    default void markThrowaway() {}
+
     /** The client may send a request at any time, also while a redirect is on its way there. */
     default void beginStream() {}
 

@@ -58,6 +58,11 @@ public sealed interface Primitive {
             return true;
         }
 
+        /** Whether each client at its first output gets items of its own. That output must then be a take port, and nothing else. */
+        default boolean servesByName() {
+            return false;
+        }
+
         /** As it is written in Treo, without its nodes. */
         String source();
     }

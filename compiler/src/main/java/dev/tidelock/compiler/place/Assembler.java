@@ -66,6 +66,8 @@ final class Assembler {
     }
 
     Plan assemble(String name, long deployment, boolean inheritsDeadLetters) {
+        KeyedPlaces keyedPlaces = new KeyedPlaces(wiring, shards, nodeShards);
+        keyedPlaces.moveServedPorts();
         wiring.connector.ports().forEach(this::addPort);
         AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
         for (Channel channel : wiring.connector.channels()) {
@@ -75,7 +77,7 @@ final class Assembler {
             }
         }
         chains.all().forEach(this::addBuffer);
-        KeyedPlaces keyedPlaces = new KeyedPlaces(wiring, shards, nodeShards);
+
         wiring.keyedBuffers().forEach(channel -> addKeyed(channel, keyedPlaces.shardOf(channel)));
         List<Plan.Place> places = IntStream.range(0, nodeShards.length)
                 .mapToObj(node -> new Plan.Place(wiring.region(node), nodeShards[node]))

@@ -34,6 +34,15 @@ final class KeyedPlaces {
         joins.forEach(join -> joinShards.merge(feeders.find(wiring.region(join)), ownChoice(join), this::safer));
     }
 
+    /** A port that a buffer serves by name goes where the buffer does, so that its region is not cut. */
+    void moveServedPorts() {
+        for (Channel channel : wiring.keyedBuffers()) {
+            if (((Primitive.Keyed) channel.primitive()).servesByName()) {
+                nodeShards[channel.outputs().getFirst()] = shardOf(channel);
+            }
+        }
+    }
+
     int shardOf(Channel keyed) {
         return keyed.primitive() instanceof Primitive.Join
                 ? requireNonNull(joinShards.get(feeders.find(wiring.region(keyed))))

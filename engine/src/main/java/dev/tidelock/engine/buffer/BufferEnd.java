@@ -672,7 +672,12 @@ public final class BufferEnd extends OwnEnd {
         weigh();
         super.applied(use, run, itemBytes, durable);
         needMet();
-        tellOtherEnd(run.count());
+        if (coupling != null) {
+            reasonsBeforeLastUse = pastBlockers();
+            coupling.usedInRun();
+        } else {
+            tellOtherEnd(run.count());
+        }
     }
 
     /** A run refers to one chunk at most. */
@@ -685,13 +690,13 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean takesRuns() {
-        return coupling == null;
+        return coupling == null || coupling.takesRuns();
     }
 
     /** A step here may enable a rival at a twin in the same region. */
     @Override
     public long runBytes() {
-        if (coupling != null || (twin != null && twin.region.equals(region))) {
+        if (!takesRuns() || (twin != null && twin.region.equals(region))) {
             return 0;
         }
         return kind() == End.Kind.POP ? Long.MAX_VALUE : requireNonNull(weight).roomBytes();

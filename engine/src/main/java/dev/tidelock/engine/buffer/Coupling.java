@@ -46,5 +46,9 @@ public interface Coupling {
 
     void used(long stepId, @Nullable Value item);
 
+    boolean takesRuns();
+
+    void usedInRun();
+
     void holdsChanged();
 }

@@ -95,6 +95,9 @@ public abstract class Region {
 
     protected abstract void report(Lane lane);
 
+    /** The lane's client has been erased. */
+    public void forget(Lane lane) {}
+
     /** A sink has more or less room, for which a round may be waiting. */
     public abstract void roomChanged();
 

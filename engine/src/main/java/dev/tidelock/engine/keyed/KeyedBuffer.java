@@ -8,6 +8,7 @@ import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Coupling;
+import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
@@ -264,7 +265,13 @@ public final class KeyedBuffer extends Region {
         working = false;
     }
 
-    private void noteWork() {
+    /** See {@link Kind#dispenser}. */
+    public @Nullable Dispenser dispenser() {
+        return kind.dispenser();
+    }
+
+    /** A step has changed what it holds. */
+    public void noteWork() {
         absorbed = false;
         absorb.schedule();
         stir();
@@ -461,6 +468,16 @@ public final class KeyedBuffer extends Region {
         @Override
         public void used(long stepId, @Nullable Value item) {
             kind.used(end, stepId, item);
+            noteWork();
+        }
+
+        @Override
+        public boolean takesRuns() {
+            return end < store.inputs() && kind.takesRuns(end);
+        }
+
+        @Override
+        public void usedInRun() {
             noteWork();
         }
 

@@ -3,6 +3,7 @@ package dev.tidelock.engine.keyed;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.Coupling;
+import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
@@ -55,6 +56,16 @@ interface Kind {
 
     /** Does what is due, and fills the outlets. Returns the table's time at which it is next needed. */
     long advance();
+
+    /** Null unless it {@linkplain Primitive.Keyed#servesByName serves its first output's port by name}. That output's queue stays empty. */
+    default @Nullable Dispenser dispenser() {
+        return null;
+    }
+
+    /** Whether that input's steps may come in runs. They must all count against {@link #room}, and {@link #used} hears of none. */
+    default boolean takesRuns(int input) {
+        return false;
+    }
 
     /** If so, the private queue is the {@link RowPager}'s. */
     default boolean hasRows() {

@@ -152,6 +152,10 @@ public final class LivePart {
                 yield run.source() == null ? -1 : run.source().end();
             }
             case Effect.TakeSealed take -> take.end();
+            case Effect.TakeQueued take -> {
+                revisions.noteStep();
+                yield take.end();
+            }
             case Effect.Resolve _ -> {
                 revisions.noteStep();
                 yield -1;

@@ -224,6 +224,18 @@ public final class ClientLane extends Lane {
         }
     }
 
+    /** Whether all who ask for its next operation have said that nobody will come back under its name. */
+    public boolean isThrowaway() {
+        List<PortSession> askers = waiting.sessions(position());
+        return EphemeralNames.isEphemeral(this)
+                || (!askers.isEmpty() && askers.stream().allMatch(PortSession::isThrowaway));
+    }
+
+    /** How much more its kept outcomes may take of the heap. */
+    public long roomBytes() {
+        return kept.roomBytes();
+    }
+
     /** The unsettled operations before the first that has not arrived. */
     public int arrived() {
         return (int) Math.max(0, waiting.gap() - position());
@@ -536,6 +548,7 @@ public final class ClientLane extends Lane {
                 && waiting.count() == 0
                 && !awaitsRound()
                 && !place.awaitsRepeat()
-                && !port.awaited.contains(this);
+                && !port.awaited.contains(this)
+                && (port.dispenser == null || !port.dispenser.keeps(ledger.client()));
     }
 }

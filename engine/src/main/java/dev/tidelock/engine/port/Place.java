@@ -212,7 +212,8 @@ final class Place {
     }
 
     private boolean isContested() {
-        return lane.port.freeLanes > 1 || lane.port.region.mayChooseAmong(lane.port.kind());
+        return lane.port.dispenser == null
+                && (lane.port.freeLanes > 1 || lane.port.region.mayChooseAmong(lane.port.kind()));
     }
 
     private boolean isSaved() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
@@ -61,6 +62,9 @@ public final class PortEnd extends OwnEnd {
 
     public final TakeWatchers takeWatchers = new TakeWatchers();
 
+    /** Null unless each client here gets items of its own. */
+    public @Nullable Dispenser dispenser;
+
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
     public boolean recovering;
 
@@ -79,7 +83,7 @@ public final class PortEnd extends OwnEnd {
 
     /** Whether a step may have to choose between one of its requests and another client's. */
     boolean mayHaveRivals() {
-        return lanes().size() > 1 || region.mayChooseAmong(kind());
+        return dispenser == null && (lanes().size() > 1 || region.mayChooseAmong(kind()));
     }
 
     /**
@@ -201,6 +205,10 @@ public final class PortEnd extends OwnEnd {
             fold.forget(lane);
         }
 
+        region.forget(lane);
+        if (dispenser != null) {
+            dispenser.forget(lane.ledger.client());
+        }
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
     }
 

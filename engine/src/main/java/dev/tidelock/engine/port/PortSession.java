@@ -65,6 +65,7 @@ public final class PortSession implements Session {
     private boolean sentAgain;
     private boolean restored;
     private boolean confirms;
+    private boolean throwaway;
     private @Nullable Bearer bearer;
     private boolean stream;
 
@@ -339,6 +340,15 @@ public final class PortSession implements Session {
 
     boolean confirms() {
         return confirms;
+    }
+
+    @Override
+    public void markThrowaway() {
+        throwaway = true;
+    }
+
+    boolean isThrowaway() {
+        return throwaway;
     }
 
     @Override

@@ -27,6 +27,7 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Buffer;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -352,7 +353,9 @@ final class AssembledPart {
         Map<String, Buffer> definitions = new HashMap<>();
         store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
         for (Fragment fragment : store.part().fragments()) {
-            AssembledRegion region = new AssembledRegion(live, fragment, ends.size());
+            AssembledRegion region = isServed(fragment, definitions)
+                    ? new ServedRegion(live, fragment, ends.size())
+                    : new AssembledRegion(live, fragment, ends.size());
             regions.put(region.id, region);
             fragment.ends().forEach(end -> addEnd(region, definitions));
             Folding.apply(region);
@@ -362,7 +365,18 @@ final class AssembledPart {
             KeyedBuffer buffer = new KeyedBuffer(live, stored, ends, () -> trails().begin(stored.buffer.name()));
             keyed.put(stored.buffer.name(), buffer);
             ends.addAll(buffer.hiddenEnds);
+            if (ends.get(stored.face().index()).region instanceof ServedRegion served) {
+                served.serveFrom(buffer);
+            }
         }
+    }
+
+    private static boolean isServed(Fragment fragment, Map<String, Buffer> definitions) {
+        return fragment.ends().stream()
+                .anyMatch(end -> end.kind() == End.Kind.POP
+                        && definitions.get(end.name()) instanceof Buffer buffer
+                        && buffer.keyed() != null
+                        && buffer.keyed().servesByName());
     }
 
     private void forEachClient(Consumer<ClientLane> work) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A <i>pipe</i> only passes one source's items to one sink. It is <i>dormant</i>, with neither protocol and no automaton, until both
  * ends are ready for the first time. Most regions of a wide connector are pipes, and those three are most of their memory.
  */
-final class AssembledRegion extends Region implements Topology {
+sealed class AssembledRegion extends Region implements Topology permits ServedRegion {
     private @Nullable CommitProtocol commit;
     private @Nullable Negotiation negotiation;
 

@@ -254,6 +254,12 @@ public sealed interface Effect {
         }
     }
 
+    /**
+     * Takes, in consecutive steps, of the items from that index on at the end {@code queue}, which keeps them. Each copy has
+     * those items or their chunks, so however many clients take an item, it is logged once. It needs level 3.
+     */
+    record TakeQueued(int end, int lane, long firstStep, int queue, long firstIndex, int count) implements Effect {}
+
     /** A client's oldest {@code count} loose outcomes become this chunk, which each copy writes from its own memory. */
     record SealOutcomes(int end, int lane, int count, Chunk chunk) implements Effect {}
 

@@ -90,6 +90,7 @@ public final class Format {
     static final int AWAITED = 105;
     static final int PARKED = 106;
     static final int KEEP_EXPIRIES = 107;
+    static final int TAKE_QUEUED = 112;
     static final int TIME_OF_DAY = 124;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.

@@ -201,10 +201,20 @@ public final class Items {
 
     /** Null unless the first item lies in a chunk. */
     public @Nullable InChunk firstInChunk() {
-        Segment first = segments == null ? null : segments.element();
-        return first == null || first.isLoose()
+        return inChunk(start());
+    }
+
+    /** Null unless that item lies in a chunk. */
+    public @Nullable InChunk inChunk(long index) {
+        Segment segment = index < tail.start() ? segmentAt(index) : null;
+        return segment == null || segment.isLoose()
                 ? null
-                : new InChunk(first.chunk(), (int) (first.start() - first.origin));
+                : new InChunk(segment.chunk(), (int) (index - segment.origin));
+    }
+
+    /** The items from the index up to the result lie in the same chunk, or are all loose. */
+    public long stretchEnd(long index) {
+        return index < tail.start() ? segmentAt(index).end : end();
     }
 
     public record InChunk(Chunk chunk, int index) {}

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.ImmutableLongArray;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
@@ -382,6 +383,31 @@ public final class Ledger {
     public void settle(Effect.TakeSealed take) {
         lastReferringSeq = nextSeq;
         settle(take.step(), take.index(), take.chunk());
+    }
+
+    /** It keeps the items that are loose, and the places of the others. */
+    void settle(Effect.TakeQueued take, Items queue) {
+        for (int first = 0, count; first < take.count(); first += count) {
+            long index = take.firstIndex() + first;
+            long firstStep = Effect.Run.step(take.firstStep(), first);
+            count = (int) Math.min(take.count() - first, queue.stretchEnd(index) - index);
+            checkState(count > 0, "the queue lacks item %s", index);
+            Items.InChunk sealedAt = queue.inChunk(index);
+            if (sealedAt == null && count >= SHORTEST_RUN) {
+                var run = new Effect.Run(firstStep, count, 1, null, List.of(), ImmutableLongArray.of(), List.of());
+                settle(run, new RunItems(queue.copyOfLoose(index, index + count)));
+                continue;
+            }
+            for (int place = 0; place < count; place++) {
+                long step = Effect.Run.step(firstStep, place);
+                if (sealedAt == null) {
+                    settle(step, 0, queue.at(index + place));
+                } else {
+                    lastReferringSeq = nextSeq;
+                    settle(step, sealedAt.index() + place, sealedAt.chunk());
+                }
+            }
+        }
     }
 
     public void settle(Effect.Use outcome) {

@@ -266,6 +266,10 @@ public final class PartStore {
             case Effect.Run run -> applyRun(run);
             case Effect.TakeSealed take ->
                 ends.get(take.end()).ledger(take.lane()).settle(take);
+            case Effect.TakeQueued take ->
+                ends.get(take.end())
+                        .ledger(take.lane())
+                        .settle(take, ends.get(take.queue()).items());
             case Effect.SaveAt saving -> {
                 Part listed = part().savingAt(saving.ports());
                 define(new Effect.Install(listed, Json.write(listed)));

@@ -116,6 +116,7 @@ public final class RecordReader {
             case Format.USE -> use();
             case Format.RUN -> run();
             case Format.TAKE_SEALED -> take(chunk());
+            case Format.TAKE_QUEUED -> new Effect.TakeQueued(end(), small(), number(), end(), number(), small());
             case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
             case Format.SEAL_OUTCOMES -> new Effect.SealOutcomes(end(), small(), small(), chunk());
             case Format.APPEND_OUTCOMES ->

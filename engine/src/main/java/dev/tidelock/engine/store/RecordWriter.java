@@ -113,6 +113,10 @@ public final class RecordWriter {
                 run(run);
             }
             case Effect.TakeSealed take -> take(take);
+            case Effect.TakeQueued take -> {
+                numbers(Format.TAKE_QUEUED, take.end(), take.lane(), take.firstStep());
+                numbers(take.queue(), take.firstIndex(), take.count());
+            }
             case Effect.SealOutcomes seal -> {
                 numbers(Format.SEAL_OUTCOMES, seal.end(), seal.lane(), seal.count());
                 chunk(seal.chunk());

@@ -152,6 +152,7 @@ class StoredFormatsTest {
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.ConfirmingTakes(1),
                                 new Effect.LateItems(1, 5),
+                                new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
                                 new Effect.TimeOfDay(1_700_000_000_000L),
                                 new Effect.Awaited(1, 0, 0, Spelling.AS_EXPIRY),
                                 new Effect.Awaited(1, 0, 4, Spelling.OWN_TAG),

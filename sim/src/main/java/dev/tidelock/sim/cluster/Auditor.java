@@ -234,6 +234,21 @@ final class Auditor {
                                 0,
                                 chunks.read(take.chunk()).get(take.index()),
                                 null));
+            case Effect.TakeQueued take -> {
+                EndStore port = part.ends().get(take.end());
+                Items queue = part.ends().get(take.queue()).items();
+                for (int place = 0; place < take.count(); place++) {
+                    Items.InChunk sealed = queue.inChunk(take.firstIndex() + place);
+                    Value item = sealed == null
+                            ? queue.at(take.firstIndex() + place)
+                            : chunks.read(sealed.chunk()).get(sealed.index());
+                    settle(
+                            port,
+                            new Effect.Use(
+                                    take.end(), take.lane(), Effect.Run.step(take.firstStep(), place), 0, item, null),
+                            port.ledger(take.lane()).nextSeq() + place);
+                }
+            }
             case Effect.Prepare prepare -> {
                 Share share = new Share(round(prepare.round()), part.part().shard());
                 checkState(everPrepared.add(share) || onlyBindsTakes(part, prepare), "%s was prepared twice", share);
