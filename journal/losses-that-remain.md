@@ -40,8 +40,7 @@ A site that was only cut off, and never restarted, gives the same pair. `recover
 
 ## An earlier catalog gives out a forgotten shard's id
 
-It was run, lost 3 of 3 items, and is [fixed](bugs/forgotten-shard-gets-namesake.md) but for rare cases: ids now skip at random after each restart of the catalog.
-A random mark for each shard was not built. It would tell the two apart, but one would still have to give up the id, which its parts' routes contain.
+It was run, lost 3 of 3 items, and is [fixed](bugs/forgotten-shard-gets-namesake.md): after each restart of the catalog, new ids are themselves random marks.
 
 ## `recover` of the catalog during a change
 

@@ -88,9 +88,9 @@ class SetAsideCopiesTest {
         }
     }
 
-    /** The seeds' disks go back to before the first shards, so the ids count from 1 again. */
+    /** The seeds' disks go back to before the first shards, and each history then makes its own. */
     @Test
-    void theOlderOfTwoShardsWithOneIdIsReported() throws IOException {
+    void twoHistoriesFromBeforeTheFirstShardsShareNone() throws IOException {
         String[] seeds = {"a1", "b1", "c1"};
         String[] later = {"a2", "b2", "c2"};
         try (var cluster = new TestCluster(directory, Duration.ofHours(1), seeds)) {
@@ -100,31 +100,19 @@ class SetAsideCopiesTest {
             Backups.stop(cluster, seeds);
             Backups.save(cluster, "unborn", "", seeds);
             cluster.start(ObjectArrays.concat(seeds, later, String.class));
-            Status.ShardStatus first = cluster.awaitWhole().shards().stream()
-                    .filter(shard ->
-                            shard.id() <= seeds.length && !List.of(seeds).containsAll(shard.copies()))
-                    .findFirst()
-                    .orElseThrow();
-            cluster.deploy("queue", QUEUE);
-            cluster.admin().move(new Move("queue", first.copies().getFirst(), false));
-            Backups.put(cluster, "queue", 1);
-            cluster.awaitWhole();
+            List<Integer> older = idsOf(cluster.awaitWhole());
             Backups.stop(cluster, ObjectArrays.concat(seeds, later, String.class));
 
             Backups.rollBack(cluster, "unborn", "", seeds);
             cluster.reconfigure(3, seeds);
             cluster.start(seeds);
-            Status.ShardStatus second = cluster.awaitWhole().shards().get(first.id() - 1);
-            cluster.deploy("other", QUEUE);
-            cluster.admin().move(new Move("other", second.copies().getFirst(), false));
-            assertThat(cluster.shardOf("other", "in").id()).isEqualTo(first.id());
-            cluster.start(later);
-            Backups.recover(cluster, 0, "a1");
 
-            cluster.awaitStatus(status -> status.setAside().stream()
-                    .anyMatch(copy ->
-                            copy.shard() == first.id() && copy.connectors().contains("queue")));
+            assertThat(idsOf(cluster.awaitWhole())).hasSize(3).doesNotContainAnyElementsOf(older);
         }
+    }
+
+    private static List<Integer> idsOf(Status.Reply status) {
+        return status.shards().stream().map(Status.ShardStatus::id).toList();
     }
 
     private TestCluster withQueueAtA1() {

@@ -39,6 +39,7 @@ public final class CatalogView {
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
     private final ObservedMoves observedMoves = new ObservedMoves();
+    private final boolean wasStored;
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
@@ -50,6 +51,12 @@ public final class CatalogView {
 
     public CatalogView(Catalog stored) {
         catalog = stored;
+        wasStored = known();
+    }
+
+    /** Whether this server started with a view in its folder. */
+    public boolean wasStored() {
+        return wasStored;
     }
 
     /** {@link Catalog#EMPTY} until this server has found its cluster. */

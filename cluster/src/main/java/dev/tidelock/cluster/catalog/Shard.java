@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.Server;
+import dev.tidelock.engine.store.Store;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
@@ -34,10 +35,18 @@ public record Shard(
 
     public static final int COPIES = 3;
 
+    /** A step's id has room for only so many shards. */
+    public static final int STEP_PREFIXES = 1 << (Long.SIZE - 1 - Store.STEP_NUMBER_BITS);
+
     private static final Pattern GROUP_ID = Pattern.compile("shard-(0|[1-9][0-9]{0,8})");
 
     public static Shard of(int id, String site, boolean siteDurable, @Nullable String home, List<String> copies) {
         return new Shard(id, site, siteDurable, home, copies, List.of(), List.of(), null);
+    }
+
+    /** The part of a shard's id that its steps' ids begin with. */
+    public static int stepPrefix(int id) {
+        return id % STEP_PREFIXES;
     }
 
     /** That of the shard's Raft group, and of its folder. */

@@ -11,7 +11,7 @@ import dev.tidelock.cluster.catalog.Mobility;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.control.place.CopyPlacer;
-import dev.tidelock.cluster.control.place.RepairPlan;
+import dev.tidelock.cluster.control.place.ShardIds;
 import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
@@ -56,7 +56,7 @@ public final class Slots {
         this.roster = roster;
         this.upkeep = upkeep;
         offerExisting(replacing, remoteSites);
-        PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog, roster);
+        PrimitiveIterator.OfInt ids = ShardIds.free(catalog, roster);
         rules.stream()
                 .filter(rule -> rule.durability() != null)
                 .map(PlacementRule::site)

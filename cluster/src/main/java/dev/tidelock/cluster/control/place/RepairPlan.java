@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Decides which shards to make and which to move. It has no effect but on the edit. */
 public final class RepairPlan {
@@ -21,23 +20,7 @@ public final class RepairPlan {
 
     private static final int MOVES = 64;
 
-    /** After a mark, new ids begin among so many, from this one on. */
-    private static final int IDS_AFTER_MARK = 10_000;
-
     private RepairPlan() {}
-
-    /**
-     * The ids that no shard has, rising. A catalog that has restarted may have forgotten a shard, and even its servers, with no sign of
-     * it. So it goes on from an id that its latest mark picks, which is random. Only a new cluster's first shards always count from 1.
-     */
-    public static PrimitiveIterator.OfInt freeIds(Catalog catalog, LiveServers liveServers) {
-        long mark = catalog.history().latestMark();
-        boolean isNew = catalog.dataShards().isEmpty() && catalog.history().recoveredAt(Shard.CATALOG) == 0;
-        int first = mark == 0 || isNew ? Shard.CATALOG + 1 : IDS_AFTER_MARK + Math.floorMod(mark, IDS_AFTER_MARK);
-        return IntStream.iterate(first, id -> id + 1)
-                .filter(id -> catalog.shards().get(id) == null && !liveServers.isStored(id))
-                .iterator();
-    }
 
     /** A shard stays with its site, where connectors were placed, so a server that moves to another leaves it. */
     public static void evict(Edit edit) {
@@ -60,7 +43,7 @@ public final class RepairPlan {
         List<Shard> orphans = new ArrayList<>(catalog.dataShards());
         orphans.removeIf(shard -> shard.home() != null || shard.siteDurable());
         CopyPlacer placer = new CopyPlacer(catalog, liveServers);
-        PrimitiveIterator.OfInt ids = freeIds(catalog, liveServers);
+        PrimitiveIterator.OfInt ids = ShardIds.free(catalog, liveServers);
         for (Server server : homeless) {
             Optional<Shard> orphan = orphans.stream()
                     .filter(shard -> shard.site().equals(server.site()))

@@ -3,6 +3,8 @@ package dev.tidelock.cluster.control.restore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
@@ -81,6 +83,7 @@ final class RestorePlan {
 
     void place(Edit edit, long heapBytes) {
         requireSites();
+        requireOwnPrefixes(edit.base());
         Catalog target = edit.base();
         Map<Integer, Shard> placed = new HashMap<>();
         target.dataShards().stream().filter(this::canStay).forEach(shard -> placed.put(shard.id(), shard));
@@ -129,6 +132,18 @@ final class RestorePlan {
                 .anyMatch(other ->
                         other.siteDurable() == siteDurable && leader.id().equals(other.home()));
         return hasOwn ? made.withHome(null) : made;
+    }
+
+    private void requireOwnPrefixes(Catalog target) {
+        Multimap<Integer, Integer> byPrefix = Multimaps.index(needed, Shard::stepPrefix);
+        for (Shard present : target.dataShards()) {
+            if (!needed.contains(present.id()) && byPrefix.containsKey(Shard.stepPrefix(present.id()))) {
+                throw new ClusterException(
+                        ClusterException.Kind.REFUSED,
+                        "shard %d of this cluster could give out the step ids of one in the backup, so restore into a new cluster; nothing changed"
+                                .formatted(present.id()));
+            }
+        }
     }
 
     private void requireSites() {

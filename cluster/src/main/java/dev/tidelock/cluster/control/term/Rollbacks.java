@@ -79,13 +79,17 @@ public final class Rollbacks {
 
     /**
      * Comes before all else in a term. A server that has followed a leader since its start, within this history, needs none of it,
-     * unless most copies have {@code restarted} meanwhile.
+     * nor does a new one while the cluster is being founded, unless most copies have {@code restarted} meanwhile.
      */
     public void beginTerm(Collection<String> waiting, boolean restarted) {
         callers.addAll(waiting);
         Catalog own = view.get();
         Catalog log = writer.committed();
-        if (!view.known() || (!restarted && view.confirmed() && log.history().contains(own.version()))) {
+        boolean isFounding = !view.wasStored() && log.dataShards().isEmpty();
+        if (!view.known()
+                || (!restarted
+                        && (view.confirmed() || isFounding)
+                        && log.history().contains(own.version()))) {
             return;
         }
         if (!own.clusterId().equals(log.clusterId())) {

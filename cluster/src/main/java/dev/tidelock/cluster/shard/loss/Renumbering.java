@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.RestoreMark;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.state.ShardFact;
 import dev.tidelock.cluster.shard.state.ShardMachine;
@@ -44,7 +45,10 @@ public final class Renumbering {
         // A shard that is made after a fork may have had a namesake in the other history.
         long loaded = holdings.facts().loadedStamp();
         long restored = loaded > 0 ? loaded : RestoreMark.stampIn(catalog);
-        long fork = Longs.max(unrecordedFork, restored, history.forkedAt(), history.recoveredAt(leader.shard()));
+        // So may one whose id a mark picked: that id is its own, but its prefix need not be.
+        long picked = leader.shard() >= Shard.STEP_PREFIXES ? 1 : 0;
+        long fork =
+                Longs.max(picked, unrecordedFork, restored, history.forkedAt(), history.recoveredAt(leader.shard()));
         var renumbered = new ShardFact.Renumbered(fork);
         if (holdings.facts().covers(renumbered)) {
             return;

@@ -72,8 +72,9 @@ class RepairPlanTest {
             edit.noteRecovered(Shard.CATALOG);
         });
 
-        assertThat(RepairPlan.freeIds(recovered, LiveServers.EVERYONE).nextInt())
-                .isBetween(10_000, 20_000);
+        int id = ShardIds.free(recovered, LiveServers.EVERYONE).nextInt();
+        assertThat(Shard.stepPrefix(id)).isBetween(10_000, 20_000);
+        assertThat(Shard.ofGroup(Shard.groupId(id))).hasValue(id);
     }
 
     @Test
@@ -86,32 +87,40 @@ class RepairPlanTest {
             }
         };
 
-        assertThat(RepairPlan.freeIds(catalog, servers).nextInt()).isEqualTo(5);
+        assertThat(ShardIds.free(catalog, servers).nextInt()).isEqualTo(5);
     }
 
     @Test
     void twoStartsFromOneCatalogGiveOutOtherIds() {
         enrol(3, 3, 3, 4);
 
-        assertThat(RepairPlan.freeIds(catalog, LiveServers.EVERYONE).nextInt()).isEqualTo(4);
+        assertThat(ShardIds.free(catalog, LiveServers.EVERYONE).nextInt()).isEqualTo(4);
         assertStartsGiveOutOtherIds(catalog);
     }
 
-    /** Such a catalog is like a new one. {@code SetAsideCopiesTest} shows that a shard which it forgot is reported. */
     @Test
-    void theFirstShardsCountFromOneAlsoAfterAStart() {
-        Catalog started = Catalogs.edited(Catalogs.crowd(3), edit -> edit.markBeyond(0));
-
-        assertThat(RepairPlan.freeIds(started, LiveServers.EVERYONE).nextInt()).isEqualTo(1);
+    void twoStartsFromBeforeTheFirstShardsGiveOutOtherIds() {
+        assertStartsGiveOutOtherIds(Catalogs.crowd(3));
     }
 
+    @Test
+    void noNewShardGetsThePrefixOfAnother() {
+        enrol(3, 3, 3, 4);
+        Shard first = catalog.dataShards().getFirst();
+        edit(edit -> edit.put(Shard.of(Shard.STEP_PREFIXES + 4, first.site(), false, null, first.copies())));
+
+        assertThat(ShardIds.free(catalog, LiveServers.EVERYONE).nextInt()).isEqualTo(5);
+    }
+
+    /** Among 10,000 ids, about 180 of these starts would share one. Among 76 million, ten do so less than once in 10^20 runs. */
     private static void assertStartsGiveOutOtherIds(Catalog stored) {
         assertThat(Stream.generate(() -> Catalogs.edited(stored, edit -> edit.markBeyond(0)))
-                        .limit(100)
-                        .map(started -> RepairPlan.freeIds(started, LiveServers.EVERYONE)
-                                .nextInt())
-                        .distinct())
-                .hasSizeGreaterThan(85);
+                        .limit(2000)
+                        .map(started ->
+                                ShardIds.free(started, LiveServers.EVERYONE).nextInt())
+                        .distinct()
+                        .count())
+                .isGreaterThan(1990);
     }
 
     @Test

@@ -43,12 +43,25 @@ class RestorePlanTest {
                 .hasMessageContaining("larger heaps");
     }
 
+    @Test
+    void aClusterWhoseShardHasThePrefixOfARestoredOneIsRefused() {
+        assertThatThrownBy(() -> place(0, null, withShard(Shard.STEP_PREFIXES + 1)))
+                .hasMessageContaining("restore into a new cluster");
+    }
+
+    private static Catalog withShard(int id) {
+        return Catalogs.edited(Catalogs.crowd(1), edit -> edit.put(Shard.of(id, "a", false, "s0", List.of("s0"))));
+    }
+
     private static void place(long itemBytes, @Nullable Long sourceHeapBytes) {
-        Catalog catalog =
-                Catalogs.edited(Catalogs.crowd(1), edit -> edit.put(Shard.of(1, "a", false, "s0", List.of("s0"))));
+        place(itemBytes, sourceHeapBytes, withShard(1));
+    }
+
+    private static void place(long itemBytes, @Nullable Long sourceHeapBytes, Catalog target) {
+        Catalog catalog = withShard(1);
         var source = new Restore.Source(new Backup.Capture(1, "s0", 1, true, itemBytes, sourceHeapBytes), 0);
         var request = new Restore("id", Restores.formatsAt(1), Map.of(), List.of(source));
         var backup = new BackupCatalog(Codec.write(new CatalogMachine.Entry(catalog, Map.of())), Map.of());
-        new RestorePlan(request, backup, catalog, LiveServers.EVERYONE).place(new Edit(catalog), HEAP_BYTES);
+        new RestorePlan(request, backup, target, LiveServers.EVERYONE).place(new Edit(target), HEAP_BYTES);
     }
 }
