@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -91,6 +93,7 @@ class StoredSamplesTest {
     }
 
     @ParameterizedTest
+    @Execution(ExecutionMode.CONCURRENT)
     @MethodSource("samples")
     void aReleasesDataOpensWhole(Path sample) throws IOException, InterruptedException {
         try (TestCluster started = TestCluster.adopt(Layout.onFreePorts(3), directory -> unpack(sample, directory))) {
