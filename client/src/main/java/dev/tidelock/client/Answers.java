@@ -28,6 +28,7 @@ final class Answers {
     }
 
     private final Window window;
+    private final int partition;
     private final Listener listener;
     private final BooleanSupplier mayReuseSeq;
     /** Whether the session will say no {@code done} by itself that makes room for a seq. */
@@ -37,8 +38,9 @@ final class Answers {
     /** The first rejection that left a gap in the numbers, and what it means for every later operation. */
     private @Nullable Failure gap;
 
-    Answers(Window window, Listener listener, BooleanSupplier mayReuseSeq, LongPredicate outrunsDone) {
+    Answers(Window window, int partition, Listener listener, BooleanSupplier mayReuseSeq, LongPredicate outrunsDone) {
         this.window = window;
+        this.partition = partition;
         this.listener = listener;
         this.mayReuseSeq = mayReuseSeq;
         this.outrunsDone = outrunsDone;
@@ -70,7 +72,7 @@ final class Answers {
                 Payload value = i < run.getValuesCount() ? new Payload(run.getValues(i), run.getOpaque()) : null;
                 bytes += value == null ? 0 : value.bytes().size();
                 window.settle(slot);
-                slot.early = new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), value);
+                slot.early = new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), value, partition);
             }
         }
         reportInOrder();

@@ -47,6 +47,21 @@ final class Call {
         return timeoutNanos != Window.NO_TIMEOUT;
     }
 
+    /** Waits on a monitor, which the caller holds, for room at that place. Throws if its time is up. */
+    @SuppressWarnings("WaitNotInLoop") // The caller loops.
+    void waitOn(Object monitor, String place) {
+        Loop.refuseToBlock();
+        long leftNanos = isTimed() ? timeoutNanos - (System.nanoTime() - startNanos) : Long.MAX_VALUE;
+        if (leftNanos <= 0) {
+            throw Session.noRoom(place);
+        }
+        try {
+            TimeUnit.NANOSECONDS.timedWait(monitor, leftNanos);
+        } catch (InterruptedException e) {
+            throw Futures.interrupted();
+        }
+    }
+
     boolean isOverdue(long nowNanos) {
         return isTimed() && nowNanos - startNanos >= timeoutNanos;
     }

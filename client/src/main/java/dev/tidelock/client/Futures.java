@@ -2,11 +2,15 @@ package dev.tidelock.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** The border between the network threads and the application's. */
 final class Futures {
@@ -30,6 +34,19 @@ final class Futures {
             throw interrupted();
         } catch (ExecutionException e) {
             throw unwrap(e);
+        }
+    }
+
+    static <T> T await(CompletableFuture<T> future, Duration patience, Supplier<TidelockException> late) {
+        Loop.refuseToBlock();
+        try {
+            return future.get(TimeUnit.NANOSECONDS.convert(patience), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            throw interrupted();
+        } catch (ExecutionException e) {
+            throw unwrap(e);
+        } catch (TimeoutException e) {
+            throw late.get();
         }
     }
 

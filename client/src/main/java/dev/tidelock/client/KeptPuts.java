@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** Reads a writer's kept outcomes on a stream of its own, which leaves the writer's window alone. Runs on the loop. */
 final class KeptPuts implements Link.Listener {
     private final Servers servers;
+    private final int partition;
     private final Link link;
     private final Ticker ticker;
     private final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
@@ -26,11 +27,17 @@ final class KeptPuts implements Link.Listener {
     /** The port counts this as a session of the name. If that is unused, it says once that it leaves, and waits to be heard. */
     private boolean leaving;
 
-    KeptPuts(Servers servers, String port, String client) {
-        this.servers = servers;
+    KeptPuts(Session session) {
+        servers = session.servers;
+        partition = session.partition;
         ticker = new Ticker(servers.loop(), this::tick);
         link = new Link(
-                servers, Open.newBuilder().setPort(port).setClient(client).build(), this);
+                servers,
+                Open.newBuilder()
+                        .setPort(session.port)
+                        .setClient(session.options.client())
+                        .build(),
+                this);
     }
 
     CompletableFuture<List<Outcome>> read() {
@@ -59,14 +66,14 @@ final class KeptPuts implements Link.Listener {
         for (Completed run : response.getCompletedList()) {
             for (int i = 0; i < run.getStepsCount(); i++) {
                 long seq = run.getFirstSeq() + i;
-                outcomes.put(seq, new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), null));
+                outcomes.put(seq, new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), null, partition));
             }
             unanswered -= run.getStepsCount();
         }
         // One that is rejected was released meanwhile.
         for (NotCompleted answer : response.getNotCompletedList()) {
             if (answer.hasRefused()) {
-                outcomes.put(answer.getSeq(), new Outcome.Refused(answer.getSeq(), answer.getRefused()));
+                outcomes.put(answer.getSeq(), new Outcome.Refused(answer.getSeq(), answer.getRefused(), partition));
             }
             unanswered--;
         }

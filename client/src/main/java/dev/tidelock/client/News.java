@@ -10,11 +10,34 @@ final class News {
 
     private record Entry(Callback callback, Object word) {}
 
+    /** In place of a partition: the words name theirs already. */
+    static final int AS_TOLD = 0;
+
+    final int partition;
+
     private final Queue<Entry> entries = new ArrayDeque<>();
+
+    News(int partition) {
+        this.partition = partition;
+    }
+
+    /** The word, with the partition in it. A completion has that from the start. */
+    Object located(Object word) {
+        if (partition == AS_TOLD) {
+            return word;
+        } else if (word instanceof Outcome.Refused refused) {
+            return new Outcome.Refused(refused.seq(), refused.reason(), partition);
+        } else if (word instanceof Outcome.Unknown unknown) {
+            return new Outcome.Unknown(unknown.seq(), unknown.reason(), partition);
+        }
+        return word instanceof Failure failure
+                ? new Failure(failure.seq(), failure.error().at(partition))
+                : word;
+    }
 
     /** The word is an {@link Outcome} or a {@link Failure}. */
     synchronized void add(Callback callback, Object word) {
-        entries.add(new Entry(callback, word));
+        entries.add(new Entry(callback, located(word)));
     }
 
     synchronized boolean isEmpty() {

@@ -4,7 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** How a put or a take ended. */
 public sealed interface Outcome {
+    /** Its number at its partition, or 0 if it ended before it had one. */
     long seq();
+
+    /** Where it happened. 0 at a connector without partitions, and for a take that every partition has refused. */
+    int partition();
 
     /**
      * The step is saved.
@@ -16,7 +20,12 @@ public sealed interface Outcome {
             long seq,
             long step,
             boolean negotiated,
-            @Nullable Payload value) implements Outcome {
+            @Nullable Payload value,
+            int partition) implements Outcome {
+        public Completed(long seq, long step, boolean negotiated, @Nullable Payload value) {
+            this(seq, step, negotiated, value, 0);
+        }
+
         /** The step's id as HTTP and histories show it. */
         public String stepId() {
             return Long.toHexString(step);
@@ -32,8 +41,16 @@ public sealed interface Outcome {
     }
 
     /** The operation did not happen and never will. */
-    record Refused(long seq, String reason) implements Outcome {}
+    record Refused(long seq, String reason, int partition) implements Outcome {
+        public Refused(long seq, String reason) {
+            this(seq, reason, 0);
+        }
+    }
 
     /** The timeout passed while the cluster could not be asked or the step was in doubt. It may yet complete. */
-    record Unknown(long seq, String reason) implements Outcome {}
+    record Unknown(long seq, String reason, int partition) implements Outcome {
+        public Unknown(long seq, String reason) {
+            this(seq, reason, 0);
+        }
+    }
 }

@@ -1,61 +1,93 @@
 package dev.tidelock.client;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** What writers and readers have in common. Both are safe to use from any thread. */
+/**
+ * What writers and readers have in common. Both are safe to use from any thread.
+ *
+ * <p>Numbers belong to a partition. So at a port with several, ask {@link #partition} for whatever goes by a {@code seq}.
+ */
 public abstract sealed class PortSession implements AutoCloseable permits PortWriter, PortReader {
-    final Session session;
+    final Partitions partitions;
 
-    PortSession(Session session) {
-        this.session = session;
+    PortSession(Partitions partitions) {
+        this.partitions = partitions;
     }
 
+    /** Whether {@link #port} is of a connector with partitions, and names none of them. */
+    public boolean isPartitioned() {
+        return partitions.isRouted();
+    }
+
+    /** How many partitions {@link #port} has, or 1. */
+    public int partitionCount() {
+        return partitions.count();
+    }
+
+    /** Those that this session uses, in order. A writer whose name is the key has one. */
+    public List<Integer> partitionIndexes() {
+        return partitions.all.stream().map(partition -> partition.index).toList();
+    }
+
+    /**
+     * This session at one partition, with that one's numbers. It waits for the partition to open.
+     *
+     * @throws TidelockException with {@code UNREACHABLE} if the connect timeout passes first. The partition goes on opening.
+     */
+    public abstract PortSession partition(int index);
+
     public String port() {
-        return session.port;
+        return partitions.port;
     }
 
     public String client() {
-        return session.options.client();
+        return partitions.options.client();
     }
 
     /** The number that the next operation will get. */
     public long nextSeq() {
-        return session.nextSeq();
+        return partitions.only().nextSeq();
     }
 
     /** Tells the session's cluster from every other. */
     public String clusterId() {
-        return session.atOpen().getCluster();
+        return partitions.only().atOpen().getCluster();
     }
 
     /** The client's {@code done} when the session opened. */
     public long doneAtOpen() {
-        return session.atOpen().getDone();
+        return partitions.only().atOpen().getDone();
     }
 
     /** The client's first unused {@code seq} when the session opened. Outcomes were kept between the two. */
     public long nextSeqAtOpen() {
-        return session.atOpen().getNextSeq();
+        return partitions.only().atOpen().getNextSeq();
     }
 
     /** How many operations have not settled. */
     public int outstanding() {
-        return session.unsettled();
+        return partitions.all.stream().mapToInt(Partition::unsettled).sum();
     }
 
-    /** How many more operations fit the window now. A call that does not fit waits, for at most its timeout. */
+    /** How many more operations fit the window now, at any partition. A call that does not fit waits, for at most its timeout. */
     public int room() {
-        return session.room();
+        int room = Integer.MAX_VALUE;
+        for (Partition partition : partitions.all) {
+            room = Math.min(room, partition.room());
+        }
+        return room;
     }
 
-    /** Whether it still takes calls, which it does not once it is closing or has failed. */
+    /** Whether it still takes calls, which it does not once it is closing or has failed at any partition. */
     public boolean isOpen() {
-        return session.isOpen();
+        return partitions.all.stream().allMatch(Partition::isOpen);
     }
 
     /** Has the operations that are still waiting refused. Any that wins the race completes as usual. */
     public void cancel() {
-        session.cancel();
+        partitions.all.forEach(Partition::cancel);
     }
 
     /**
@@ -63,7 +95,7 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
      * are gone for good. The session ends with {@code CONFLICT} if one of those operations has not settled.
      */
     public void releaseThrough(long seq) {
-        session.releaseThrough(seq);
+        partitions.only().releaseThrough(seq);
     }
 
     /**
@@ -71,12 +103,18 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
      * over. At a port that saves no requests it completes with false at once.
      */
     public CompletableFuture<Boolean> receipt() {
-        return Futures.offLoop(session.receipt(), Futures.POOL);
+        return Futures.offLoop(
+                partitions.each(Session::receipt).thenApply(saved -> !saved.contains(false)), Futures.POOL);
     }
 
     /** Completes once the cluster has saved {@code done} for all that has been acknowledged so far. */
     public CompletableFuture<Void> saveDone() {
-        return Futures.offLoop(session.saveDone(), Futures.POOL);
+        CompletableFuture<?>[] saving = partitions.all.stream()
+                .map(Partition::ready)
+                .filter(Objects::nonNull)
+                .map(Session::saveDone)
+                .toArray(CompletableFuture[]::new);
+        return Futures.offLoop(CompletableFuture.allOf(saving), Futures.POOL);
     }
 
     /**
@@ -88,10 +126,10 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
      */
     @Override
     public void close() {
-        Futures.await(session.close());
+        Futures.await(partitions.close());
     }
 
     public CompletableFuture<Void> closeAsync() {
-        return Futures.offLoop(session.close(), Futures.POOL);
+        return Futures.offLoop(partitions.close(), Futures.POOL);
     }
 }

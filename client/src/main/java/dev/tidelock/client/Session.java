@@ -8,6 +8,7 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.keys.PartitionNames;
 import io.netty.channel.EventLoop;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -35,22 +36,26 @@ final class Session implements Link.Listener {
 
     final String port;
     final SessionOptions options;
+    final int partition;
 
     private final boolean puts;
+    /** Whether it is one of several partitions, and so goes on trying to open until it is closed. */
+    final boolean patient;
+
     final Servers servers;
     private final EventLoop loop;
     private final Link link;
     private final Window window;
     private final Answers answers;
-    private final News news = new News();
-    private final Putters putters = new Putters(news);
+    private final News news;
+    private final Putters putters;
     private final Takers takers;
     private final Pacer pacer = new Pacer();
     private final Consumer<Session> onEnd;
     private final Ticker ticker;
     private final Runnable flusher = this::flush;
     private final CompletableFuture<Session> opened = new CompletableFuture<>();
-    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<TidelockException> ended = new CompletableFuture<>();
     private final Done done = new Done(this::released);
 
     private final Receipts receipts = new Receipts();
@@ -93,19 +98,31 @@ final class Session implements Link.Listener {
     /** Whether {@code close} has nothing more to say of {@code done}. */
     private boolean doneAccountedFor;
 
-    Session(Servers servers, String port, SessionOptions options, boolean puts, Consumer<Session> onEnd) {
+    Session(
+            Servers servers,
+            String port,
+            SessionOptions options,
+            boolean puts,
+            long partitionEpoch,
+            boolean patient,
+            Consumer<Session> onEnd) {
         this.servers = servers;
         this.port = port;
         this.options = options;
         this.puts = puts;
+        this.patient = patient;
         this.onEnd = onEnd;
+        partition = Math.max(0, PartitionNames.indexOf(port));
+        news = new News(partition);
+        putters = new Putters(news);
         loop = servers.loop().executor();
         ticker = new Ticker(servers.loop(), this::tick);
         window = new Window(options.window());
         takers = new Takers(window, news);
-        answers = new Answers(window, puts ? putters : takers, this::mayReuseSeq, this::outrunsDone);
+        answers = new Answers(window, partition, puts ? putters : takers, this::mayReuseSeq, this::outrunsDone);
         Open.Builder open = Open.newBuilder()
                 .setPort(port)
+                .setPartitionEpoch(partitionEpoch)
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
@@ -123,7 +140,7 @@ final class Session implements Link.Listener {
      * An earlier opening of the name, among the connection's {@code sessions}, may have been given up. It ends here,
      * since it could otherwise reach the cluster last, and end this one.
      */
-    CompletableFuture<Session> open(Collection<Session> sessions) {
+    void open(Collection<Session> sessions) {
         loop.execute(() -> {
             if (ended.isDone()) {
                 return;
@@ -138,11 +155,19 @@ final class Session implements Link.Listener {
             ticker.start();
             link.start();
         });
+    }
+
+    CompletableFuture<Session> opened() {
         return opened;
     }
 
+    /** Completes with the cause. */
+    CompletableFuture<TidelockException> ended() {
+        return ended;
+    }
+
     private boolean resumes() {
-        return !options.forgetOnClose() && !options.shared();
+        return options.resumes();
     }
 
     /** Whether the next put may have a rejected one's seq. Not if it was made already, or if a later run goes by the numbers. */
@@ -322,8 +347,7 @@ final class Session implements Link.Listener {
     @Override
     public void onOpened(Opened state) {
         if (state.getIsPutPort() != puts) {
-            end(new TidelockException(
-                    Code.WRONG_DIRECTION, port + (puts ? " is an output: take from it" : " is an input: put to it")));
+            end(wrongDirection(port, puts));
             return;
         }
         synchronized (this) {
@@ -420,6 +444,7 @@ final class Session implements Link.Listener {
         int idleTicks;
         synchronized (this) {
             if (firstSeq == 0
+                    && !patient
                     && ticks * Loop.TICK_MILLIS
                             > servers.options().connectTimeout().toMillis()) {
                 trouble = "cannot open " + port + " at " + servers.options() + ": " + link.trouble();
@@ -624,17 +649,9 @@ final class Session implements Link.Listener {
     private boolean awaitRoom(Call call, int count) {
         long cancelsBefore = cancels;
         while (isOpen() && cancels == cancelsBefore && room() < count) {
-            Loop.refuseToBlock();
-            long leftNanos =
-                    call.isTimed() ? call.timeoutNanos - (System.nanoTime() - call.startNanos) : Long.MAX_VALUE;
-            if (leftNanos <= 0) {
-                throw noRoom(port);
-            }
             blockedCallers++;
             try {
-                TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
-            } catch (InterruptedException e) {
-                throw Futures.interrupted();
+                call.waitOn(this, port);
             } finally {
                 blockedCallers--;
             }
@@ -654,6 +671,11 @@ final class Session implements Link.Listener {
         if (error != null) {
             throw new TidelockException(error.code(), String.valueOf(error.getMessage()));
         }
+    }
+
+    static TidelockException wrongDirection(String port, boolean puts) {
+        return new TidelockException(
+                Code.WRONG_DIRECTION, port + (puts ? " is an output: take from it" : " is an input: put to it"));
     }
 
     static TidelockException noRoom(String port) {
@@ -695,6 +717,6 @@ final class Session implements Link.Listener {
         onEnd.accept(this);
         news.deliver();
         opened.completeExceptionally(error);
-        ended.complete(null);
+        ended.complete(error);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -13,6 +14,8 @@ import java.util.UUID;
  * @param expires whether the name is a worker's, which the cluster erases once the session is gone
  * @param confirms see {@link #confirming}
  * @param stays see {@link #staying}
+ * @param partitions those to use, or the empty set for all
+ * @param takesAhead see {@link #takingAhead}
  */
 public record SessionOptions(
         String client,
@@ -23,7 +26,9 @@ public record SessionOptions(
         boolean random,
         boolean expires,
         boolean confirms,
-        boolean stays) {
+        boolean stays,
+        Set<Integer> partitions,
+        boolean takesAhead) {
     public static final int MAX_WINDOW = 32_768;
 
     /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
@@ -41,6 +46,10 @@ public record SessionOptions(
         if (window < 1 || window > MAX_WINDOW) {
             throw new IllegalArgumentException("the window must be from 1 to " + MAX_WINDOW + ", not " + window);
         }
+        partitions = Set.copyOf(partitions);
+        if (partitions.stream().anyMatch(index -> index < 0)) {
+            throw new IllegalArgumentException("partitions count from 0, so they cannot be " + partitions);
+        }
     }
 
     public SessionOptions(
@@ -56,7 +65,7 @@ public record SessionOptions(
             boolean shared,
             boolean random,
             boolean expires) {
-        this(client, forgetOnClose, firstSeq, window, shared, random, expires, false, false);
+        this(client, forgetOnClose, firstSeq, window, shared, random, expires, false, false, Set.of(), !forgetOnClose);
     }
 
     /**
@@ -85,16 +94,29 @@ public record SessionOptions(
         if (seq == 0) {
             throw new IllegalArgumentException("seq starts at 1, so it cannot be 0");
         }
-        return new SessionOptions(client, forgetOnClose, seq, window, shared, random, expires, confirms, stays);
+        return new SessionOptions(
+                client, forgetOnClose, seq, window, shared, random, expires, confirms, stays, partitions, takesAhead);
     }
 
     public SessionOptions withWindow(int window) {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays);
+        return new SessionOptions(
+                client,
+                forgetOnClose,
+                firstSeq,
+                window,
+                shared,
+                random,
+                expires,
+                confirms,
+                stays,
+                partitions,
+                takesAhead);
     }
 
     /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
     public SessionOptions keepingOutcomes() {
-        return new SessionOptions(client, false, firstSeq, window, true, random, false, confirms, stays);
+        return new SessionOptions(
+                client, false, firstSeq, window, true, random, false, confirms, stays, partitions, takesAhead);
     }
 
     /**
@@ -102,12 +124,47 @@ public record SessionOptions(
      * {@linkplain #named named} client, and closing the session withdraws them either way.
      */
     public SessionOptions staying(boolean stays) {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays);
+        return new SessionOptions(
+                client,
+                forgetOnClose,
+                firstSeq,
+                window,
+                shared,
+                random,
+                expires,
+                confirms,
+                stays,
+                partitions,
+                takesAhead);
     }
 
     /** For a reader of jobs: a retry that it takes counts only once the buffer's {@code result} has had its ticket. */
     public SessionOptions confirming() {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, true, stays);
+        return new SessionOptions(
+                client, forgetOnClose, firstSeq, window, shared, random, expires, true, stays, partitions, takesAhead);
+    }
+
+    /** Uses only these of the connector's partitions. Sessions of one name do not end each other if they share none. */
+    public SessionOptions inPartitions(Set<Integer> indexes) {
+        if (indexes.isEmpty()) {
+            throw new IllegalArgumentException("a session needs at least one partition");
+        }
+        return new SessionOptions(
+                client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays, indexes, takesAhead);
+    }
+
+    /**
+     * Whether a take waits at all partitions at once. It may then bring an item from each, and the surplus stays under the
+     * reader's name. A {@linkplain #named named} reader does so. Any other asks the partitions in turn, which is slower.
+     */
+    public SessionOptions takingAhead(boolean ahead) {
+        return new SessionOptions(
+                client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays, partitions, ahead);
+    }
+
+    /** Whether opening ends the name's other sessions. */
+    boolean resumes() {
+        return !forgetOnClose && !shared;
     }
 
     /** A worker's name, which the cluster erases by itself once the session is gone. */
@@ -124,7 +181,17 @@ public record SessionOptions(
     SessionOptions forOneSession() {
         return random
                 ? new SessionOptions(
-                        randomName(), forgetOnClose, firstSeq, window, shared, false, false, confirms, stays)
+                        randomName(),
+                        forgetOnClose,
+                        firstSeq,
+                        window,
+                        shared,
+                        false,
+                        false,
+                        confirms,
+                        stays,
+                        partitions,
+                        takesAhead)
                 : this;
     }
 

@@ -259,7 +259,7 @@ final class Takers implements Answers.Listener {
 
     private void tell(Call call, Object word) {
         abandon(call);
-        call.word = call.claimsLater ? word : null;
+        call.word = call.claimsLater ? news.located(word) : null;
         if (call.claimsLater && word instanceof Outcome.Completed) {
             promised.add(call);
         } else if (word instanceof Outcome.Completed && !promised.isEmpty()) {

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A connection to a cluster, safe to use from any thread. It dials servers as its sessions need them.
@@ -21,6 +22,9 @@ import java.util.function.Function;
 public final class Tidelock implements AutoCloseable {
     private final Servers servers;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    /** Those with several partitions, which close their sessions themselves. */
+    private final Set<Partitions> routed = ConcurrentHashMap.newKeySet();
+
     private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
@@ -131,39 +135,47 @@ public final class Tidelock implements AutoCloseable {
 
     private CompletableFuture<Void> closeSessions() {
         closed = true;
-        CompletableFuture<?>[] closing =
-                List.copyOf(sessions).stream().map(Session::close).toArray(CompletableFuture[]::new);
+        CompletableFuture<?>[] closing = Stream.concat(
+                        List.copyOf(routed).stream().map(Partitions::close),
+                        List.copyOf(sessions).stream()
+                                .map(session -> session.patient ? session.ended() : session.close()))
+                .toArray(CompletableFuture[]::new);
         return CompletableFuture.allOf(closing).whenCompleteAsync((nothing, error) -> servers.close(), executor());
     }
 
-    private Session open(String port, SessionOptions options, boolean puts) {
+    private Partitions open(String port, SessionOptions options, boolean puts) {
         Loop.refuseToBlock();
-        Session session = newSession(port, options, puts);
+        Opening opening = startOpening(port, options, puts);
         try {
-            return Futures.await(session.open(sessions));
+            return Futures.await(opening.result);
         } catch (TidelockException e) {
-            session.callOff();
+            opening.callOff();
             throw e;
         }
     }
 
     private <T> CompletableFuture<T> openAsync(
-            String port, SessionOptions options, boolean puts, Function<Session, T> wrap) {
-        Session session = newSession(port, options, puts);
-        CompletableFuture<Session> opened = session.open(sessions);
+            String port, SessionOptions options, boolean puts, Function<Partitions, T> wrap) {
+        Opening opening = startOpening(port, options, puts);
         BooleanSupplier giveUp = () -> {
-            session.callOff();
+            opening.callOff();
             return true;
         };
-        return CallerFuture.of(opened, giveUp, () -> wrap.apply(Futures.awaitUninterruptibly(opened)));
+        return CallerFuture.of(opening.result, giveUp, () -> wrap.apply(Futures.awaitUninterruptibly(opening.result)));
     }
 
-    private Session newSession(String port, SessionOptions options, boolean puts) {
+    private Opening startOpening(String port, SessionOptions options, boolean puts) {
+        return new Opening(servers, this::startSession, routed, port, options.forOneSession(), puts);
+    }
+
+    private Session startSession(
+            String port, SessionOptions options, boolean puts, long partitionEpoch, boolean patient) {
         if (closed) {
             throw new TidelockException(TidelockException.Code.CLOSED, "the connection is closed");
         }
-        Session session = new Session(servers, port, options.forOneSession(), puts, sessions::remove);
+        Session session = new Session(servers, port, options, puts, partitionEpoch, patient, sessions::remove);
         sessions.add(session);
+        session.open(sessions);
         return session;
     }
 }

@@ -1,8 +1,10 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Partitioning;
 import io.grpc.Status;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** A request that the cluster rejected, or that could not be brought to it. The message is meant for people. */
 public final class TidelockException extends RuntimeException {
@@ -45,12 +47,25 @@ public final class TidelockException extends RuntimeException {
 
     private final boolean outcomeErased;
 
+    private final int partition;
+
+    /** If the port that was to be opened has partitions. */
+    private final @Nullable Partitioning partitioning;
+
     public TidelockException(Code code, String message) {
-        this(code, message, 0, false);
+        this(code, message, 0, false, 0, null);
     }
 
-    private TidelockException(Code code, String message, long nextSeq, boolean outcomeErased) {
+    private TidelockException(
+            Code code,
+            String message,
+            long nextSeq,
+            boolean outcomeErased,
+            int partition,
+            @Nullable Partitioning partitioning) {
         super(message);
+        this.partition = partition;
+        this.partitioning = partitioning;
         this.nextSeq = nextSeq;
         this.outcomeErased = outcomeErased;
         this.code = code;
@@ -58,6 +73,20 @@ public final class TidelockException extends RuntimeException {
 
     public Code code() {
         return code;
+    }
+
+    /** For an error that a callback or a future gets: the partition whose operation it ends. */
+    public int partition() {
+        return partition;
+    }
+
+    @Nullable
+    Partitioning partitioning() {
+        return partitioning;
+    }
+
+    TidelockException at(int index) {
+        return new TidelockException(code, String.valueOf(getMessage()), nextSeq, outcomeErased, index, null);
     }
 
     /** Whether the cluster said that the operation did not happen. */
@@ -73,7 +102,7 @@ public final class TidelockException extends RuntimeException {
     /** What the end of a session by this error means for an operation that was sent and not answered. */
     TidelockException inDoubt() {
         return switch (code) {
-            case FORGOTTEN -> new TidelockException(code, String.valueOf(getMessage()), nextSeq, true);
+            case FORGOTTEN -> new TidelockException(code, String.valueOf(getMessage()), nextSeq, true, partition, null);
             case SUPERSEDED, OTHER_CLUSTER, REPARTITIONED, UNREACHABLE, CLOSED -> this;
             default ->
                 new TidelockException(Code.CLOSED, "the session ended before the outcome was known: " + getMessage());
@@ -98,7 +127,13 @@ public final class TidelockException extends RuntimeException {
             case REPARTITIONED -> Code.REPARTITIONED;
             default -> Code.INTERNAL;
         };
-        return new TidelockException(code, error.getMessage(), error.getNextSeq(), false);
+        return new TidelockException(
+                code,
+                error.getMessage(),
+                error.getNextSeq(),
+                false,
+                0,
+                error.hasPartitioning() ? error.getPartitioning() : null);
     }
 
     static TidelockException of(Status status) {

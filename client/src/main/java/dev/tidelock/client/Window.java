@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Window {
     static final long NO_TIMEOUT = -1;
 
-    private static final long MAX_PUT_BYTES = 32 << 20;
-    private static final long BACKLOG_BYTES = 64 << 10;
+    static final long MAX_PUT_BYTES = 32 << 20;
+    static final long BACKLOG_BYTES = 64 << 10;
     /** Larger messages cost no less for each put, and make a server take in more at once. */
     static final int MESSAGE_BYTES = 256 << 10;
     /** Timeouts that differ by less travel as one. */

@@ -46,7 +46,6 @@ public final class Worker implements AutoCloseable {
     private final int concurrency;
     private final Reopening<PortReader> work;
     private final Reopening<PortWriter> results;
-    private final Callback taker = new Taker();
     private final Ticker ticker;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -206,7 +205,7 @@ public final class Worker implements AutoCloseable {
         int busy = leases.size() + Math.max(0, unreported() - concurrency);
         int wanted = Math.min(concurrency - busy - takes, work.session().room());
         if (wanted > 0 && !closing && !hasLapsedJobs()) {
-            work.session().take(wanted, null, taker);
+            work.session().take(wanted, null, new Taker(work.session()));
             takes += wanted;
         }
     }
@@ -233,13 +232,18 @@ public final class Worker implements AutoCloseable {
     }
 
     private final class Taker implements Callback {
+        private final PortReader reader;
+
+        Taker(PortReader reader) {
+            this.reader = reader;
+        }
+
         @Override
         public void onOutcome(Outcome outcome) {
             takes--;
             if (!(outcome instanceof Outcome.Completed taken)) {
                 return;
             }
-            PortReader reader = work.session();
             Lease lease = Lease.of(taken.item());
             if (lease == null) {
                 fail(new TidelockException(
@@ -249,11 +253,11 @@ public final class Worker implements AutoCloseable {
                                 + reader.port() + " --client " + reader.client()));
                 return;
             }
-            reader.acknowledge(taken.seq());
+            reader.acknowledge(taken);
             leases.add(lease);
             if (lease.lapsed) {
                 if (!hasLapsedJobs()) {
-                    loop.executor().execute(reader::cancel);
+                    loop.executor().execute(work.session()::cancel);
                 }
                 heldLapsed.add(lease);
                 advanceSoon();

@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Test;
 /** The callers of a bulk take share one call, and must each hear what a call of its own would. */
 class BulkTakeTest implements Callback {
     private final Window window = new Window(16);
-    private final News news = new News();
+    private final News news = new News(0);
     private final Takers takers = new Takers(window, news);
-    private final Answers answers = new Answers(window, takers, () -> true, seq -> false);
+    private final Answers answers = new Answers(window, 0, takers, () -> true, seq -> false);
     private final List<String> heard = new ArrayList<>();
     private final Call bulk = new Call(this, Duration.ZERO, false);
 

@@ -288,7 +288,10 @@ class SessionTest extends ClientFixture {
 
     @Test
     void norDoesOneThatHasOpenedOnItsWayToTheCaller() {
-        Session opened = connection.writer("queue/in", SessionOptions.throwaway()).session;
+        Session opened = connection
+                .writer("queue/in", SessionOptions.throwaway())
+                .partitions
+                .only();
 
         opened.callOff();
         connection.close();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 /** Three futures whose items have come, and which the pool completes in any order. */
 class TakersTest {
     private final Window window = new Window(16);
-    private final Takers takers = new Takers(window, new News());
+    private final Takers takers = new Takers(window, new News(0));
     private final List<Call> calls;
 
     TakersTest() {

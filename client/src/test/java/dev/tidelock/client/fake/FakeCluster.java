@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.AdminReply;
 import dev.tidelock.client.proto.AdminRequest;
 import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Partitioning;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
@@ -49,6 +50,7 @@ public final class FakeCluster implements AutoCloseable {
     public volatile boolean savesRequests;
 
     final Map<String, FakePort> ports = new HashMap<>();
+    final Map<String, Partitioning> partitioned = new HashMap<>();
     final Set<FakeStream> streams = new HashSet<>();
     final Set<FakeStream> unflushed = new HashSet<>();
     final List<Request> requests = new ArrayList<>();
@@ -121,6 +123,11 @@ public final class FakeCluster implements AutoCloseable {
                 }
             }
         });
+    }
+
+    /** Answers openings of the port with its partitions, whose own ports must be added too. */
+    public synchronized void divide(String port, Partitioning partitioning) {
+        partitioned.put(port, partitioning);
     }
 
     /** Ends the sessions at a port. Their clients find no leader for it until {@link #reconnect}. */

@@ -7,6 +7,7 @@ import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Partitioning;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Request;
@@ -97,6 +98,12 @@ final class FakeStream implements StreamObserver<Request> {
     }
 
     private void open(Open request) {
+        Partitioning partitioning = cluster.partitioned.get(request.getPort());
+        if (partitioning != null) {
+            end(Response.newBuilder()
+                    .setError(Error.newBuilder().setCode(Error.Code.BAD_REQUEST).setPartitioning(partitioning)));
+            return;
+        }
         FakePort port = cluster.ports.get(request.getPort());
         if (port == null) {
             fail(Error.Code.NO_SUCH_PORT, "there is no port " + request.getPort());

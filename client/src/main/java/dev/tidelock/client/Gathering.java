@@ -1,0 +1,277 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.TidelockException.Code;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a reader's callers from several partitions. Any thread may call, under this object's lock, and callbacks run on the loop.
+ *
+ * <p>A take belongs to one partition. A reader that takes ahead has one at each for every caller, and keeps the surplus for its next
+ * callers or its name's next session. Any other has no more takes than callers, which {@link Rounds} moves about. Either way a caller is
+ * refused for its timeout only when every partition has had nothing to give since then.
+ */
+final class Gathering {
+    static final Outcome.Refused TIMEOUT = new Outcome.Refused(0, "timeout");
+
+    private final String port;
+    private final EventLoop loop;
+    private final List<Source> sources;
+    /** Null if it takes ahead. */
+    private final @Nullable Rounds rounds;
+
+    private final long startNanos = System.nanoTime();
+    private final News news = new News(News.AS_TOLD);
+    private final Set<Call> waiting = new LinkedHashSet<>();
+    /** Those of the waiting that get no new take, with what each hears unless one that is out brings an item. */
+    private final Map<Call, Object> ending = new HashMap<>();
+
+    private final Queue<Outcome.Completed> ahead = new ArrayDeque<>();
+    private News.@Nullable Failure failure;
+    private int callers;
+    private boolean advanceIsDue;
+    private boolean timerIsSet;
+
+    Gathering(Partitions partitions) {
+        port = partitions.port;
+        loop = partitions.servers.loop().executor();
+        sources = partitions.all.stream()
+                .map(partition -> new Source(partition.index, this::onWord))
+                .toList();
+        rounds = partitions.options.takesAhead() ? null : new Rounds(sources);
+        for (Source source : sources) {
+            partitions.get(source.index).whenOpen(session -> opened(source, session), error -> fail(0, error));
+        }
+        var unused = partitions.closing().thenRun(this::close);
+    }
+
+    synchronized void take(Call call, int count) {
+        if (failure != null) {
+            throw failure.error().at(failure.error().partition());
+        }
+        if (call.hearsOnce && !ahead.isEmpty()) {
+            // A future that nobody has yet has no need of the loop.
+            call.callback.onOutcome(ahead.remove());
+            return;
+        }
+        call.waiting = count;
+        callers += count;
+        waiting.add(call);
+        while (call.waiting > 0 && !ahead.isEmpty()) {
+            tell(call, ahead.remove());
+        }
+        advanceSoon();
+    }
+
+    /** Ends one caller's wait. Returns false if it has its last word already, or is about to hear it. */
+    synchronized boolean abandon(Call call) {
+        if (call.waiting == 0) {
+            return false;
+        }
+        callers--;
+        if (--call.waiting == 0) {
+            waiting.remove(call);
+            ending.remove(call);
+        }
+        return true;
+    }
+
+    synchronized int callers() {
+        return callers;
+    }
+
+    synchronized void cancel() {
+        endAll(Session.CANCELLED);
+    }
+
+    /** A partition may have gained room. */
+    synchronized void acknowledged() {
+        if (callers > 0) {
+            advanceSoon();
+        }
+    }
+
+    /** Starts the takes that callers are waiting for, without delay. */
+    synchronized void placeTakes() {
+        try {
+            place(now());
+        } catch (TidelockException e) {
+            fail(0, e);
+        }
+    }
+
+    private synchronized void close() {
+        if (failure == null) {
+            failure = new News.Failure(0, new TidelockException(Code.CLOSED, "the session on " + port + " is closed"));
+        }
+        cancel();
+    }
+
+    private synchronized void opened(Source source, Session session) {
+        source.session = session;
+        var unused = session.ended().thenAcceptAsync(error -> fail(0, error.at(source.index)), loop);
+        placeTakes();
+        advanceSoon();
+    }
+
+    private synchronized void fail(long seq, TidelockException error) {
+        if (failure == null) {
+            failure = new News.Failure(seq, error);
+            endAll(failure);
+        }
+    }
+
+    private void endAll(Object word) {
+        waiting.forEach(call -> ending.putIfAbsent(call, word));
+        long now = now();
+        sources.forEach(source -> source.cancel(now));
+        advanceSoon();
+    }
+
+    private void onWord(Source source, Source.Grant grant, Object word) {
+        synchronized (this) {
+            boolean expected = source.heard(grant, word, now());
+            if (word instanceof News.Failure ended) {
+                fail(ended.seq(), ended.error());
+            }
+            if (!expected && !waiting.isEmpty() && (rounds != null || !(word instanceof News.Failure))) {
+                tell(waiting.iterator().next(), word);
+            } else if (word instanceof Outcome.Completed item) {
+                ahead.add(item);
+            }
+            advanceSoon();
+        }
+        news.deliver();
+    }
+
+    private void advanceSoon() {
+        if (!advanceIsDue) {
+            advanceIsDue = true;
+            loop.execute(this::advance);
+        }
+    }
+
+    private void advance() {
+        synchronized (this) {
+            advanceIsDue = false;
+            long now = now();
+            List<Call> calls = List.copyOf(waiting);
+            calls.forEach(call -> judge(call, now));
+            calls.forEach(call -> release(call, now));
+            placeTakes();
+            if (!timerIsSet && callers > 0 && (rounds != null || calls.stream().anyMatch(Call::isTimed))) {
+                timerIsSet = true;
+                var unused = loop.schedule(this::onTimer, Loop.TICK_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+        news.deliver();
+    }
+
+    private synchronized void onTimer() {
+        timerIsSet = false;
+        advanceSoon();
+    }
+
+    /** Ends a wait whose time is up, once no partition that answers has anything more to say. */
+    private void judge(Call call, long now) {
+        long deadline = deadline(call);
+        if (now < deadline || ending.containsKey(call)) {
+            return;
+        }
+        List<Source> unasked =
+                sources.stream().filter(source -> source.emptyAt < deadline).toList();
+        if (unasked.isEmpty()) {
+            ending.put(call, TIMEOUT);
+        } else if (now >= deadline + Answers.GRACE_NANOS && unasked.stream().allMatch(source -> isStuck(source, now))) {
+            ending.put(call, TIMEOUT);
+            Source stuck = unasked.get(0);
+            boolean full = stuck.session != null && !stuck.isSilent(now);
+            String why = full ? " has too many unacknowledged items" : " has not answered";
+            Outcome unknown = new Outcome.Unknown(0, "partition " + stuck.index + why, stuck.index);
+            if (call.hearsOnce) {
+                tell(call, unknown);
+            } else {
+                news.add(call.callback, unknown);
+            }
+        }
+    }
+
+    private static boolean isStuck(Source source, long now) {
+        return source.isSilent(now) || (source.takes == 0 && source.room(now) == 0);
+    }
+
+    /** Without taking ahead, a caller stays while a take could bring an item that nobody else would want. */
+    private void release(Call call, long now) {
+        Object word = ending.get(call);
+        if (word == null) {
+            return;
+        }
+        int takes = rounds == null
+                ? 0
+                : call.hearsOnce
+                        ? liveTakes(now)
+                        : sources.stream().mapToInt(source -> source.takes).sum();
+        while (call.waiting > 0 && callers > takes) {
+            tell(call, word);
+        }
+    }
+
+    private void place(long now) {
+        int wanting = 0;
+        long overdue = -1;
+        long next = Source.NEVER;
+        for (Call call : waiting) {
+            if (!ending.containsKey(call)) {
+                wanting += call.waiting;
+                long deadline = deadline(call);
+                overdue = deadline <= now ? Math.max(overdue, deadline) : overdue;
+                next = deadline > now ? Math.min(next, deadline) : next;
+            }
+        }
+        if (rounds != null) {
+            int spare = wanting - liveTakes(now);
+            if (spare > 0) {
+                rounds.place(wanting, spare, now, overdue, next);
+            }
+            return;
+        }
+        for (Source source : sources) {
+            boolean verdictIsDue = source.emptyAt < overdue;
+            if (verdictIsDue && source.waitsPast(now)) {
+                // They were started for a more patient caller.
+                source.cancel(now);
+            }
+            int count = wanting > source.takes ? Math.min(wanting - source.takes, source.room(now)) : 0;
+            if (count > 0) {
+                source.take(count, now, verdictIsDue ? now : next);
+            }
+        }
+    }
+
+    private int liveTakes(long now) {
+        return sources.stream()
+                .mapToInt(source -> source.isSilent(now) ? 0 : source.takes)
+                .sum();
+    }
+
+    private void tell(Call call, Object word) {
+        abandon(call);
+        news.add(call.callback, word);
+    }
+
+    private long deadline(Call call) {
+        return call.isTimed() ? call.startNanos - startNanos + Math.min(call.timeoutNanos, Source.NEVER) : Source.NEVER;
+    }
+
+    private long now() {
+        return System.nanoTime() - startNanos;
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.keys.Routing;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions that one writer or reader uses. A port that has none counts as its own partition 0. */
+final class Partitions {
+    final Servers servers;
+    final String port;
+    final SessionOptions options;
+    final List<Partition> all;
+
+    /** Null if the port was not routed. */
+    private final @Nullable Routing routing;
+
+    private final @Nullable Partition[] byIndex;
+    private final CompletableFuture<Void> closing = new CompletableFuture<>();
+
+    Partitions(Servers servers, String port, SessionOptions options, @Nullable Routing routing, List<Partition> all) {
+        this.servers = servers;
+        this.port = port;
+        this.options = options;
+        this.routing = routing;
+        this.all = all;
+        byIndex = new Partition[all.get(all.size() - 1).index + 1];
+        all.forEach(partition -> byIndex[partition.index] = partition);
+    }
+
+    static Partitions of(Session open) {
+        return new Partitions(open.servers, open.port, open.options, null, List.of(Partition.of(open)));
+    }
+
+    boolean isRouted() {
+        return routing != null;
+    }
+
+    int count() {
+        return routing == null ? 1 : routing.count();
+    }
+
+    Partition get(int index) {
+        Partition partition = index >= 0 && index < byIndex.length ? byIndex[index] : null;
+        if (partition == null) {
+            throw new TidelockException(Code.WRONG_PARTITION, "this session on " + port + " has no partition " + index);
+        }
+        return partition;
+    }
+
+    int indexOf(Payload value) {
+        if (routing == null || routing.by() == Routing.By.WRITER) {
+            return all.get(0).index;
+        }
+        int index = routing.partitionOf(options.client(), value.toByteArray(), value.opaque());
+        if (index == Routing.NO_KEY) {
+            throw new TidelockException(Code.BAD_REQUEST, "not sent to " + port + ": " + routing.whyNoKey());
+        }
+        return index;
+    }
+
+    /** For whatever goes by a bare {@code seq}. */
+    Session only() {
+        Session session = all.size() == 1 ? all.get(0).ready() : null;
+        if (session == null) {
+            throw new IllegalStateException(port + " has partitions, and each has its own numbers. Use partition(index)"
+                    + ", and give acknowledge or repeat the outcome in place of its seq");
+        }
+        return session;
+    }
+
+    /** Waits for one partition to open, for as long as a connection may take. It goes on opening if that fails. */
+    Partitions await(int index) {
+        Partition partition = get(index);
+        Session session = partition.ready();
+        if (session == null) {
+            session = Futures.await(
+                    partition.open(),
+                    servers.options().connectTimeout(),
+                    () -> new TidelockException(
+                                    Code.UNREACHABLE,
+                                    "cannot open partition " + index + " of " + port + " at " + servers.options())
+                            .at(index));
+        }
+        return of(session);
+    }
+
+    /** What each partition that is in use makes of it, once that has opened. */
+    <T> CompletableFuture<List<T>> each(Function<Session, CompletableFuture<T>> action) {
+        return allOf(all.stream()
+                .filter(Partition::isStarted)
+                .map(partition -> partition.open().thenCompose(action))
+                .toList());
+    }
+
+    /** A name has one user. So once another has taken it over anywhere, this one must not take it back elsewhere. */
+    void ended(TidelockException error) {
+        if (error.code() == Code.SUPERSEDED) {
+            all.forEach(partition -> partition.callOff(error));
+        }
+    }
+
+    /** Completes when closing begins. */
+    CompletableFuture<Void> closing() {
+        return closing;
+    }
+
+    CompletableFuture<Void> close() {
+        closing.complete(null);
+        return allOf(all.stream().map(Partition::close).toList()).thenRun(() -> {});
+    }
+
+    static <T> CompletableFuture<List<T>> allOf(Collection<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+                .thenApply(
+                        nothing -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}
