@@ -115,6 +115,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Reused names](reused-names.md): a name's numbers mean one thing.
 - [Requests carry their generation](requests-carry-generations.md): nothing acts after a `resume` or `forget`.
 - [Erased names are kept for good](erased-names.md): a late put never fires twice.
+- [Retired names](retired-names.md): names that hold nothing go to disk, exactly.
 - [Requests that no server can tell apart](twin-runs.md): why only the client can say what a close or a late copy means.
 - [Java's futures are plain futures](plain-futures.md): no promise of order among handlers.
 - [Workers, and names that expire](workers.md): sessions for `jobs` that leave nothing behind.

@@ -22,6 +22,6 @@ For a close, the client can now [say which it wants](stay-and-receipts.md), and 
 | Demand the generation in a `resume` of a used name | Tried. The late copy gets 412, but so does every client that restarts as 0.4.0's manual says, and it has no way on. `late_resume_ends_session`, `put_fires_after_resume` and `resume_after_restore` stop there. To demand it only while the name has a request open would shut out the replacement of a frozen client. |
 | Give requests with a timeout a lease too | A `lossy` would lose the item of a reader that is cut off for 10 s. |
 | Count only an orderly close as the client's | Proxies close in order too, and a killed process may reset. |
-| Keep erased names exactly, on disk | It would end the false 412, since a disk is much larger. Each hit in the filter would wait for a read, and backups and changes would carry the names. `SpillSpace` could hold them, but it is not saved, so each snapshot would write them all again. They would need chunks of their own. Not built. |
+| Keep erased names exactly, on disk | It would end the false 412, since a disk is much larger. Each hit in the filter would wait for a read, and backups and changes would carry the names. `SpillSpace` could hold them, but it is not saved, so each snapshot would write them all again. They would need chunks of their own. [Built since](retired-names.md). |
 | A filter of their own for throwaway names, which are most of the erased | It would make a false 412 far rarer, and needs a new format. Not built. |
 | Probe more often behind 32 pipelined requests | The close is seen sooner, but never at once, and each probe is an interim response that the client must skip. |

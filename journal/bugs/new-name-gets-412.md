@@ -1,4 +1,4 @@
-# A new name got a false 412 (fixed in part)
+# A new name got a false 412
 
 **Found by** calculation, when [erased names](../erased-names.md) were put into Bloom filters. A model that checked [the remaining losses](../losses-that-remain.md) did not accept it.
 
@@ -13,9 +13,15 @@
 
 **Test.** `GenerationsTest.anotherPortsTombstonesMakeNoNewNamePassForErased`, and `FormerNamesTest`.
 
-## What remains
+## The exact fix
 
-Each 100 MB of a shard's memory has pages for about half a million names, which all its ports share. After that the pages become filters, and err more with each name.
-Filters that were filled at level 1 stay. Two names can also share a key of 64 bits, as for tombstones. `FormerNamesTest.withoutMemoryForMorePagesItClaimsNoOtherKey` is expected to fail.
+Each 100 MB of a shard's memory had pages for about half a million names. After that they became filters, and erred more with each name. From level 3 on, an erased name is
+[kept in full, on disk](../retired-names.md), and nothing is added to the pages. `RetiredNamesTest.noNewNamePassesForErased` fails at level 2.
 
-[Keeping names on disk](../twin-runs.md#what-was-weighed) was not built. Nor was refusing a `forget` for which there is no page: the ledgers that then stay would fill the port for good, while a false 412 is cured by a `resume`.
+## What cannot be fixed
+
+A name that was erased before level 3 is known only by a hash of 64 bits, or by bits in a filter. Take a name that such a hash or filter claims. In one history it was erased, and its
+request is a late copy that must not fire. In another it is new, and other names left the same bits. The stored state and the request are the same in both, so the port refuses, and a `resume` lets the name in.
+
+This concerns only ports that erased names before `upgrade --finish`. With exact pages, a new name's chance is their number in 2^64. It is larger only where pages became filters: at level 1, or past
+half a million names for each 100 MB. It no longer grows, and `undeploy --forget` ends it. `FormerNamesTest.aFilterCannotTellAllOtherKeysFromItsOwn` shows it.

@@ -57,7 +57,8 @@ class BlankClientsTest {
     }
 
     @Test
-    void theNameOfAKilledProgramMakesWayAtAFullPort() {
+    void beforeLevel3TheNameOfAKilledProgramMakesWayAtAFullPort() {
+        engine.attach(new HostAtLevel(2));
         open("in", "alive", Opening.Kind.REPEATING_STREAM);
         for (int number = 1; number < Limits.CLIENTS_PER_PORT; number++) {
             open("in", "killed-" + number, Opening.Kind.REPEATING_STREAM).close();

@@ -21,20 +21,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was sent before a resume or an erasure does not act after it. The connector is one lossy channel. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class GenerationsTest {
     private static final long OLD = 70;
     private static final long NEW = 50;
 
+    private final int level;
     private ShardState state = CommittedState.empty(1);
     private long term = 1;
     private long nowNanos;
     private Engine engine = state.lead(term, nowNanos);
 
-    GenerationsTest() {
+    GenerationsTest(int level) {
+        this.level = level;
+        engine.attach(new HostAtLevel(level));
         List<End> ends =
                 List.of(new End(End.Kind.PUT, "in", 0, false, null), new End(End.Kind.TAKE, "out", 0, true, null));
         Fragment fragment = new Fragment(0, 1, 0, List.of("in"), List.of(), ends, List.of());
@@ -135,6 +141,7 @@ class GenerationsTest {
 
     @Test
     void anotherPortsTombstonesMakeNoNewNamePassForErased() throws IOException {
+        engine.attach(new HostAtLevel(2));
         Client ignored = open(new Opening(false, ANY_GENERATION));
         for (int reader = 0; reader < StoredGenerations.TOMBSTONES; reader++) {
             engine.open("c", "out", "reader " + reader, new Opening(false, ANY_GENERATION), ignored)
@@ -202,7 +209,7 @@ class GenerationsTest {
         }
         restart();
 
-        assertThat(open(new Opening(false, OLD)).state).isEqualTo("FORGOTTEN");
+        assertThat(open(new Opening(false, OLD)).state).isEqualTo(fate.equals("resumed") ? afterResume() : "FORGOTTEN");
     }
 
     @ParameterizedTest
@@ -266,10 +273,9 @@ class GenerationsTest {
         back.session.close();
         run();
 
-        var snapshot = new ByteArrayOutputStream();
-        state.snapshot().writeTo(snapshot);
-        assertThat(ByteString.copyFrom(snapshot.toByteArray()).toStringUtf8().contains("crane"))
-                .isFalse();
+        failOver();
+        assertThat(engine.admin().report().getFirst().ends())
+                .allMatch(end -> end.clients().isEmpty());
     }
 
     @Test
@@ -284,11 +290,12 @@ class GenerationsTest {
 
         eraseOthers(StoredGenerations.TOMBSTONES);
 
-        assertThat(open(new Opening(false, OLD)).state).isEqualTo("FORGOTTEN");
+        assertThat(open(new Opening(false, OLD)).state).isEqualTo(afterResume());
     }
 
     @Test
     void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsEndedGenerationsOut() throws IOException {
+        engine.attach(new HostAtLevel(2));
         engine.admin().limitMemory(8 * 48 * 20, 0);
         open(new Opening(true, OLD)).session.forget();
         eraseOthers(1000);
@@ -330,6 +337,11 @@ class GenerationsTest {
         assertThat(feed).matches(ended -> !ended.exists());
     }
 
+    /** Before level 3, a name whose tombstone has gone counts as erased. */
+    private String afterResume() {
+        return level < 3 ? "FORGOTTEN" : "SUPERSEDED";
+    }
+
     private void eraseOthers(int count) {
         long last = nowNanos;
         for (int other = 0; other < count; other++) {
@@ -363,6 +375,7 @@ class GenerationsTest {
 
     private void failOver() {
         engine = state.lead(++term, nowNanos);
+        engine.attach(new HostAtLevel(level));
         run();
     }
 

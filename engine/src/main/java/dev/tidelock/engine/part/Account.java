@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What one part holds of its shard's {@link Budget}. For the rule of fairness, it is the owner of all the part's holders. */
 public final class Account {
     static final int TOMBSTONE_BYTES = 104;
-    static final int NAME_PAGE_BYTES = 4200;
+    public static final int NAME_PAGE_BYTES = 4200;
 
     private record Reservation(long bytes, Runnable granted) {}
 

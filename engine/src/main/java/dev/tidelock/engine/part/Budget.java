@@ -172,7 +172,7 @@ public final class Budget {
         return tombstones * Account.TOMBSTONE_BYTES < limitBytes / 16;
     }
 
-    /** Former names have a share of their own. A port can do without more tombstones, but without more pages it errs. */
+    /** Former names, and the hashes of retired ones, have a share of their own. Without it a port reads the disk, or before level 3 it errs. */
     public boolean hasRoomForNamePage() {
         return namePages * Account.NAME_PAGE_BYTES < limitBytes / 16;
     }

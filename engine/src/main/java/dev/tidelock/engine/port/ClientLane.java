@@ -316,6 +316,7 @@ public final class ClientLane extends Lane {
                 kept.weigh();
                 refresh();
                 part.noteActivity();
+                forgetIfBlank();
             }
             session.tell(false, caller -> caller.doneSaved(seq));
         }
@@ -379,11 +380,14 @@ public final class ClientLane extends Lane {
         List.copyOf(sessions).forEach(session -> session.fail(problem, message));
     }
 
-    /** Has the lane erased at the end of the turn if its client has come and gone without settling anything, and has not pinned it. */
+    /** Has the lane erased at the end of the turn if its client has come and gone without settling anything, and has not pinned it. An idle one may retire. */
     void forgetIfBlank() {
         if (isBlank()) {
             sweep.schedule();
-        } else if (isUnused() && port.lane(id) == this) {
+        } else if (isIdle() && port.lane(id) == this) {
+            port.retirement().noteIdle(this);
+        }
+        if (!isBlank() && isUnused() && port.lane(id) == this) {
             port.unused.add(this);
         }
     }
@@ -527,10 +531,24 @@ public final class ClientLane extends Lane {
         due.forEach(Runnable::run);
         if (isBlank() && part.isOpen() && port.lane(id) == this) {
             erase();
+        } else if (!isBlank()) {
+            forgetIfBlank();
         }
     }
 
+    /** The name begins anew, but for a generation that keeps its late requests out. */
     void erase() {
+        port.generations.keep(this);
+        remove();
+    }
+
+    /** The name gives up its lane, and loses nothing. */
+    void retire() {
+        port.generations.retire(this);
+        remove();
+    }
+
+    private void remove() {
         kept.close();
         port.awaited.remove(this);
         timeouts.forgetRuns();
@@ -543,8 +561,20 @@ public final class ClientLane extends Lane {
     }
 
     boolean isUnused() {
-        return position() == 1
-                && sessions.isEmpty()
+        return position() == 1 && isAtRest();
+    }
+
+    /** Whether the port holds nothing for it but its next seq and its generation. */
+    boolean isIdle() {
+        return isAtRest()
+                && ledger.done() + 1 == position()
+                && onceReleased.isEmpty()
+                && awaitedSeq() == 0
+                && !EphemeralNames.isEphemeral(this);
+    }
+
+    private boolean isAtRest() {
+        return sessions.isEmpty()
                 && waiting.count() == 0
                 && !awaitsRound()
                 && !place.awaitsRepeat()

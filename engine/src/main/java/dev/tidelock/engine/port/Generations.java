@@ -18,10 +18,10 @@ import dev.tidelock.model.Operation;
  * and it only compares the generation that is shown with the name's.
  *
  * <p>A resume begins a generation above 1, and an erasure an even negative one. Any other is <i>pristine</i>: the name has
- * been neither resumed nor erased. A tombstone keeps the generation of a name that has no ledger, and another keeps each
- * that was replaced, so that it cannot begin again.
+ * been neither resumed nor erased. A row of the {@link NameArchive} keeps the generation of a name that has no ledger, and
+ * a tombstone keeps each that was replaced, so that it cannot begin again.
  *
- * <p>When a name's tombstone is dropped, the port still knows that the name is not pristine, and the next opening draws a
+ * <p>Before level 3 a name has a tombstone in place of a row. When that is dropped, the port still knows that the name is not pristine, and the next opening draws a
  * generation for it. So no generation that a client holds may rest on a tombstone. A resume or a stream <i>pins</i> the
  * ledger, which then stays though nothing is settled. Whoever shows a generation for an unknown name has thus been ended.
  * Sessions may share a name, so pins are counted: a session's first stream adds one, which it takes out if it leaves.
@@ -152,7 +152,29 @@ final class Generations {
     /** The lane is about to go. */
     void keep(ClientLane lane) {
         if (!isPristine(of(lane))) {
-            bury(key(lane.ledger.client(), ANY_GENERATION), of(lane));
+            keep(lane.ledger.client(), of(lane));
+        }
+    }
+
+    private void keep(String client, long generation) {
+        if (Retirement.isOn(port.region.part)) {
+            port.retirement().archive.add(client, 0, generation, 0);
+        } else {
+            bury(key(client, ANY_GENERATION), generation);
+        }
+    }
+
+    /** The lane is about to go, and may come back. */
+    void retire(ClientLane lane) {
+        port.retirement().archive.add(lane.ledger.client(), lane.ledger.done(), of(lane), stored.pins(lane.id));
+    }
+
+    /** The lane has just been made from the row. */
+    void revive(ClientLane lane, Effect.Retire row) {
+        set(lane, row.generation(), row.pins());
+        if (row.done() == 0 && isPristine(row.generation())) {
+            // Such a lane can go without leaving a row, and this one must not count again then.
+            keep(row.name(), FIRST_GENERATION);
         }
     }
 
@@ -161,8 +183,9 @@ final class Generations {
         long key = key(client, ANY_GENERATION);
         if (port.existingLane(client) == null
                 && stored.tombstone(key) == null
-                && stored.former().mayContain(key)) {
-            bury(key, -unique());
+                && stored.former().mayContain(key)
+                && port.retired(client) == null) {
+            keep(client, -unique());
         }
         return of(client);
     }
@@ -172,6 +195,10 @@ final class Generations {
         ClientLane lane = port.existingLane(client);
         if (lane != null && (of(lane) != FIRST_GENERATION || lane.position() > 1)) {
             return of(lane);
+        }
+        Effect.Retire row = port.retired(client);
+        if (row != null) {
+            return row.generation();
         }
         Effect.Tombstone tombstone = stored.tombstone(key(client, ANY_GENERATION));
         return tombstone == null ? FIRST_GENERATION : tombstone.generation();
@@ -210,7 +237,7 @@ final class Generations {
     private void add(Effect.Tombstone tombstone) {
         LivePart part = port.region.part;
         int pages = stored.former().pages();
-        if (pages == 0 || part.budget.hasRoomForNamePage()) {
+        if (pages == 0 || Retirement.isOn(part) || part.budget.hasRoomForNamePage()) {
             stored.nameDroppedBy(tombstone)
                     .flatMap(key -> stored.former().pageWantedFor(tombstone.end(), key))
                     .ifPresent(part::write);

@@ -15,7 +15,7 @@ import dev.tidelock.model.End;
  */
 final class KeptOutcomes extends Occupant.Paged {
     /** A lane with its ledger's first page and without its name. A follower needs about half of this. */
-    private static final long LANE_BYTES = 1024;
+    static final long LANE_BYTES = 1024;
 
     private static final long QUIET_MILLIS = 100;
 

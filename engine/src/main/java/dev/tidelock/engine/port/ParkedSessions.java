@@ -37,6 +37,8 @@ public final class ParkedSessions {
 
     private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(1);
 
+    private static final String SEEKING = "the port is still reading the names of its earlier clients";
+
     private final Context context;
     private final Set<Parked> parked = new LinkedHashSet<>();
     private long parkedBytes;
@@ -47,7 +49,21 @@ public final class ParkedSessions {
 
     /** The opener makes the real session once this one is released. */
     public Session park(PartStore part, String port, String client, Caller caller, Supplier<Session> opener) {
-        Parked session = new Parked(part, part.port(port).orElseThrow(), client, caller, opener);
+        return park(new Parked(part, part.port(port).orElseThrow(), client, caller, opener, false));
+    }
+
+    /** Likewise at an open port that does not {@linkplain PortEnd#knows know} the name yet. Its requests are still on their way. */
+    public Session park(PortEnd port, String client, Caller caller, Supplier<Session> opener) {
+        Parked session = new Parked(port.region.part.store, port.store, client, caller, opener, true);
+        port.seek(client, () -> {
+            if (parked.contains(session)) {
+                session.open();
+            }
+        });
+        return park(session);
+    }
+
+    private Session park(Parked session) {
         parked.add(session);
         session.call(SESSION_BYTES, _ -> {});
         return session;
@@ -55,15 +71,12 @@ public final class ParkedSessions {
 
     /** The deployment's part is about to open, and need not await the requests that are here. */
     public void beforeRelease(long deployment) {
-        parked.stream().filter(session -> session.deployment == deployment).forEach(Parked::eraseNote);
+        parked.stream().filter(session -> session.awaits(deployment)).forEach(Parked::eraseNote);
     }
 
     /** The deployment's part has opened, or has been removed. */
     public void release(long deployment) {
-        parked.stream()
-                .filter(session -> session.deployment == deployment)
-                .toList()
-                .forEach(Parked::open);
+        parked.stream().filter(session -> session.awaits(deployment)).toList().forEach(Parked::open);
     }
 
     private final class Parked implements Session {
@@ -71,6 +84,7 @@ public final class ParkedSessions {
         private final PartStore part;
         private final EndStore port;
         private final int clientHash;
+        private final boolean seeksName;
         private final Caller caller;
         private final Supplier<Session> opener;
         private final List<Consumer<Session>> calls = new ArrayList<>();
@@ -82,13 +96,24 @@ public final class ParkedSessions {
         private Timers.@Nullable Timer expiry;
         private @Nullable Session opened;
 
-        Parked(PartStore part, EndStore port, String client, Caller caller, Supplier<Session> opener) {
+        Parked(
+                PartStore part,
+                EndStore port,
+                String client,
+                Caller caller,
+                Supplier<Session> opener,
+                boolean seeksName) {
+            this.seeksName = seeksName;
             this.deployment = part.part().deployment();
             this.part = part;
             this.port = port;
             this.clientHash = AwaitedClients.hash(client);
             this.caller = caller;
             this.opener = opener;
+        }
+
+        boolean awaits(long opening) {
+            return !seeksName && deployment == opening;
         }
 
         @Override
@@ -216,7 +241,7 @@ public final class ParkedSessions {
         }
 
         private void noteRequest(long seq) {
-            if (seq > lastSeq && part.savesAt(port.end().name())) {
+            if (!seeksName && seq > lastSeq && part.savesAt(port.end().name())) {
                 lastSeq = seq;
                 noting.schedule();
             }
@@ -231,7 +256,7 @@ public final class ParkedSessions {
         }
 
         private void eraseNote() {
-            if (note() != 0 && lastSeq >= note()) {
+            if (!seeksName && note() != 0 && lastSeq >= note()) {
                 setNote(0);
             }
         }
@@ -268,7 +293,7 @@ public final class ParkedSessions {
             unpark();
             context.afterCommit(() -> {
                 if (!closed) {
-                    caller.failed(Problem.NO_SUCH_PORT, ClientLane.BEING_CHANGED);
+                    caller.failed(Problem.NO_SUCH_PORT, seeksName ? SEEKING : ClientLane.BEING_CHANGED);
                 }
             });
         }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
 public final class PortEnd extends OwnEnd {
+    /** Lanes' numbers then begin again. They stay below each {@link AwaitedClients#hash}. */
+    private static final int MOST_LANES = 1 << 30;
 
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
@@ -42,6 +44,9 @@ public final class PortEnd extends OwnEnd {
     final Generations generations;
     final EphemeralNames ephemeral = new EphemeralNames();
     final UnusedNames unused = new UnusedNames();
+
+    /** Null until a name is idle, or has been retired. */
+    private @Nullable Retirement retirement;
 
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
@@ -75,6 +80,46 @@ public final class PortEnd extends OwnEnd {
         for (Ledger ledger : store.ledgers()) {
             add(ledger);
         }
+        this.retirement = store.hasRetiredNames() ? new Retirement(this) : null;
+    }
+
+    Retirement retirement() {
+        if (retirement == null) {
+            retirement = new Retirement(this);
+        }
+        return retirement;
+    }
+
+    /** Whether a session can open under that name now. If not, it must {@link #seek} the name. */
+    public boolean knows(String client) {
+        return retirement == null
+                || (!retirement.index.isSought(client)
+                        && (clients.containsKey(client) || retirement.index.knows(client)));
+    }
+
+    /** Runs the opening once the disk has said whether the name was retired, and after those that asked before. */
+    public void seek(String client, Runnable opening) {
+        retirement().index.seek(client, opening);
+    }
+
+    /** Null if the name has no row, or is not {@linkplain #knows known}. A lane overrules it. */
+    Effect.@Nullable Retire retired(String client) {
+        return retirement == null ? null : retirement.index.row(client);
+    }
+
+    /** Gives a retired name its lane back, if it had more than a generation. Returns false if the port has no room for that. */
+    boolean revive(String client) {
+        Effect.Retire row = clients.containsKey(client) ? null : retired(client);
+        if (row == null || (row.done() == 0 && row.pins() == 0)) {
+            return true;
+        }
+        ClientLane lane = addLane(client, row.done());
+        if (lane != null) {
+            region.context.count(Counter.NAMES_REVIVED);
+            generations.revive(lane, row);
+            lane.forgetIfBlank();
+        }
+        return lane != null;
     }
 
     Operation operation() {
@@ -145,8 +190,16 @@ public final class PortEnd extends OwnEnd {
     /** The part has opened its ports, under a new leader or after a deploy or a freeze. */
     public void start() {
         lanes().forEach(ClientLane::start);
+        resumeRetiring();
         if (canBeReason()) {
             awaited.restoreParked();
+        }
+    }
+
+    /** The part runs on after a pause. */
+    public void resumeRetiring() {
+        if (retirement != null) {
+            retirement.start();
         }
     }
 
@@ -168,6 +221,9 @@ public final class PortEnd extends OwnEnd {
         if (clients.size() >= Limits.CLIENTS_PER_PORT) {
             return "the port has " + Limits.CLIENTS_PER_PORT + " clients already; collect those that are gone";
         }
+        if (retirement != null && retirement.archive.isOverloaded()) {
+            return "the port waits for its disk to store the names of earlier clients";
+        }
         Account.Use lanes = region.part.account.of(Budget.Kind.CLIENTS);
         return clients.isEmpty() || lanes.allows(lanes.bytes())
                 ? null
@@ -177,16 +233,26 @@ public final class PortEnd extends OwnEnd {
     /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */
     @Nullable
     ClientLane laneOf(String client) {
-        if (!clients.containsKey(client)) {
-            ephemeral.makeRoom(this);
-            unused.makeRoom(this);
-            if (whyClosedToNewClients() != null) {
-                return null;
-            }
-            region.part.write(new Effect.AddClient(store.index(), nextLane, client, 0));
-            add(store.ledger(nextLane));
+        return clients.containsKey(client) ? existingLane(client) : addLane(client, 0);
+    }
+
+    private @Nullable ClientLane addLane(String client, long done) {
+        ephemeral.makeRoom(this);
+        if (retirement != null) {
+            retirement.makeRoom();
         }
-        return lanes.get(clients.get(client));
+        unused.makeRoom(this);
+        if (whyClosedToNewClients() != null) {
+            return null;
+        }
+        int id = nextLane % MOST_LANES;
+        while (lanes.containsKey(id)) {
+            id = (id + 1) % MOST_LANES;
+        }
+        nextLane = id + 1;
+        region.part.write(new Effect.AddClient(store.index(), id, client, done));
+        add(store.ledger(id));
+        return lanes.get(id);
     }
 
     @Nullable
@@ -195,7 +261,9 @@ public final class PortEnd extends OwnEnd {
     }
 
     void forget(ClientLane lane) {
-        generations.keep(lane);
+        if (retirement != null) {
+            retirement.remove(lane);
+        }
         ephemeral.remove(lane);
         unused.remove(lane);
         lane.saveChanges();

@@ -112,6 +112,10 @@ public final class PortSession implements Session {
     }
 
     public void open(PortEnd port, String client, Opening opening) {
+        if (!port.revive(client)) {
+            fail(Problem.TOO_MANY, requireNonNull(port.whyClosedToNewClients()));
+            return;
+        }
         long current = port.generations.atOpening(client);
         ClientLane existing = port.existingLane(client);
         if (existing != null && opening.kind() == Opening.Kind.OPERATION && !Generations.continues(opening, current)) {

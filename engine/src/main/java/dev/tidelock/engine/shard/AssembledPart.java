@@ -186,6 +186,7 @@ final class AssembledPart {
         } else if (live.isRunning()) {
             if (wasOpen) {
                 forEachClient(ClientLane::endPause);
+                ports.values().forEach(PortEnd::resumeRetiring);
             } else {
                 ports.values().forEach(PortEnd::start);
             }

@@ -54,6 +54,8 @@ final class Leader implements Engine {
             session.fail(Problem.TOO_MANY, part.whyAsleep());
         } else if (end == null) {
             session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
+        } else if (!end.knows(client)) {
+            return parts.park(end, client, caller, () -> open(connector, port, client, opening, caller));
         } else {
             session.open(end, client, opening);
         }

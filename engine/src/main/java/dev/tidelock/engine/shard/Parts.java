@@ -148,6 +148,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 .orElse(null);
     }
 
+    Session park(PortEnd port, String client, Caller caller, Supplier<Session> opener) {
+        return parked.park(port, client, caller, opener);
+    }
+
     void noteVacancy(long sinceNanos) {
         alive().forEach(part -> part.keyed().forEach(buffer -> buffer.noteVacancy(sinceNanos)));
     }

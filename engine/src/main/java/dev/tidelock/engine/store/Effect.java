@@ -129,6 +129,25 @@ public sealed interface Effect {
     /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. An exact one needs level 2. */
     record NamesPage(int end, long number, long keys, boolean exact, ByteString bits) implements Effect {}
 
+    /** Adds a loose row to a port's {@link RetiredNames}: all that is left of a name without a ledger. Only from level 3 on. */
+    record Retire(int end, String name, long done, long generation, long pins) implements Effect {}
+
+    /**
+     * Adds the latest run to a node of a port's {@link RetiredNames}.
+     *
+     * @param rows from which each copy writes the chunk. Without them, the file must come by another way.
+     */
+    record NamesRun(
+            int end, long node, Chunk chunk, @Nullable Value rows) implements Effect {
+        @Override
+        public List<Chunk> chunks() {
+            return rows == null ? List.of(chunk) : List.of();
+        }
+    }
+
+    /** Drops a node's oldest runs, or the oldest {@linkplain RetiredNames#LOOSE loose} rows, which other runs have now. */
+    record DropNames(int end, long node, int count) implements Effect {}
+
     record Done(int end, int lane, long seq) implements Effect {}
 
     /** Saves a client's requests from {@code firstSeq} to {@code lastSeq}, in place of any that were saved there. */

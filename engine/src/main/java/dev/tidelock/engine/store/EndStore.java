@@ -39,6 +39,9 @@ public final class EndStore {
     /** Null until it is needed, which at a buffer or a cell is never. */
     private @Nullable StoredGenerations generations;
 
+    /** Null until it is needed. */
+    private @Nullable RetiredNames retired;
+
     /** Both ends of a whole buffer are given the same {@code items}. */
     EndStore(int index, End end, Items items, Sharing sharing) {
         this.index = index;
@@ -71,7 +74,14 @@ public final class EndStore {
     /** Those that its items and its clients' outcomes lie in. It may give one more than once. */
     public void forEachChunk(Consumer<Chunk> work) {
         items.forEachChunk(work);
+        forEachChunkOfClients(work);
+    }
+
+    void forEachChunkOfClients(Consumer<Chunk> work) {
         ledgers().forEach(ledger -> ledger.forEachChunk(work));
+        if (retired != null) {
+            retired.forEachChunk(work);
+        }
     }
 
     public @Nullable KeyedStore keyed() {
@@ -123,9 +133,20 @@ public final class EndStore {
         return generations;
     }
 
+    public RetiredNames retired() {
+        if (retired == null) {
+            retired = new RetiredNames();
+        }
+        return retired;
+    }
+
+    public boolean hasRetiredNames() {
+        return retired != null && !retired.isEmpty();
+    }
+
     /** Whether this is a port that has something of its clients to pass on. */
     public boolean remembersClients() {
-        return !ledgers.isEmpty() || (generations != null && generations.remembersErasedNames());
+        return !ledgers.isEmpty() || hasRetiredNames() || (generations != null && generations.remembersErasedNames());
     }
 
     public Items items() {
@@ -168,6 +189,7 @@ public final class EndStore {
         switch (end.kind()) {
             case PUT, TAKE -> {
                 ledgers().forEach(ledger -> ledger.describe(out));
+                describeRunsOfNames(out);
                 describeRequestsAndGenerations(out);
             }
             case PUSH, POP -> {
@@ -188,6 +210,13 @@ public final class EndStore {
     /** A port's {@link dev.tidelock.engine.Portion#STOCK}. A client that has settled nothing may yet go, so it is left out. */
     public void describeOutcomes(Consumer<Effect> out) {
         ledgers().stream().filter(ledger -> ledger.nextSeq() > 1).forEach(ledger -> ledger.describe(out));
+        describeRunsOfNames(out);
+    }
+
+    private void describeRunsOfNames(Consumer<Effect> out) {
+        if (retired != null) {
+            retired.describeRuns(index, out);
+        }
     }
 
     /** A port's {@link dev.tidelock.engine.Portion#CLIENTS}. */
@@ -205,6 +234,9 @@ public final class EndStore {
         }
         if (generations != null) {
             generations.describe(index, out);
+        }
+        if (retired != null) {
+            retired.loose().forEach(out);
         }
     }
 

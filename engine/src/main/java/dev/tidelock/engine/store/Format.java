@@ -91,6 +91,9 @@ public final class Format {
     static final int PARKED = 106;
     static final int KEEP_EXPIRIES = 107;
     static final int TAKE_QUEUED = 112;
+    static final int RETIRE = 164;
+    static final int NAMES_RUN = 165;
+    static final int DROP_NAMES = 166;
     static final int TIME_OF_DAY = 124;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.

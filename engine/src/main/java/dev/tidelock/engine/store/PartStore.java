@@ -250,7 +250,7 @@ public final class PartStore {
 
     /** Those of {@link #forEachChunk} that outlive an undeploy. */
     public void forEachOutcomeChunk(Consumer<Chunk> work) {
-        ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachChunk(work)));
+        ends.forEach(end -> end.forEachChunkOfClients(work));
         orphans.forEach(orphan -> orphan.chunks().forEach(work));
     }
 
@@ -322,6 +322,9 @@ public final class PartStore {
             case Effect.OldNote note -> ends.get(note.end()).set(note);
             case Effect.NamesPage page ->
                 ends.get(page.end()).generations().former().set(page);
+            case Effect.Retire row -> ends.get(row.end()).retired().add(row);
+            case Effect.NamesRun run -> ends.get(run.end()).retired().add(run);
+            case Effect.DropNames drop -> ends.get(drop.end()).retired().drop(drop);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Stamp stamp -> ends.get(stamp.end()).items().stamp(stamp.newer(), stamp.epochMillis());
             case Effect.Unseal unseal -> ends.get(unseal.end()).items().unseal(unseal.first(), unseal.items());

@@ -259,6 +259,17 @@ public final class RecordWriter {
                         page.keys());
                 bytes.writeBytes(page.bits());
             }
+            case Effect.Retire row -> {
+                numbers(Format.RETIRE, row.end());
+                out.writeStringNoTag(row.name());
+                numbers(row.done(), row.generation(), row.pins());
+            }
+            case Effect.NamesRun run -> {
+                numbers(Format.NAMES_RUN, run.end(), run.node());
+                chunk(run.chunk());
+                value(run.rows());
+            }
+            case Effect.DropNames drop -> numbers(Format.DROP_NAMES, drop.end(), drop.node(), drop.count());
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());
             case Effect.SkipTerms skip -> numbers(Format.SKIP_TERMS, skip.count());
