@@ -29,6 +29,7 @@ import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -374,10 +375,10 @@ final class AssembledPart {
 
     private static boolean isServed(Fragment fragment, Map<String, Buffer> definitions) {
         return fragment.ends().stream()
-                .anyMatch(end -> end.kind() == End.Kind.POP
-                        && definitions.get(end.name()) instanceof Buffer buffer
-                        && buffer.keyed() != null
-                        && buffer.keyed().servesByName());
+                .filter(end -> end.kind() == End.Kind.POP)
+                .flatMap(end -> Stream.ofNullable(definitions.get(end.name())))
+                .flatMap(buffer -> Stream.ofNullable(buffer.keyed()))
+                .anyMatch(Primitive.Keyed::servesByName);
     }
 
     private void forEachClient(Consumer<ClientLane> work) {
