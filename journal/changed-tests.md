@@ -476,3 +476,11 @@ No second model had read these when they were made.
 | `RenumberingTest`, `ErasedWorkersTest`, `ForksTest`, `ConversionTest` | One expected failure in each became a test of the proven limit. |
 | `CatalogWriterTest` | It waits for the turn in which the rows are shared, with which it raced. |
 | `SimulationTest` | Its connectors have no jobs, so `KeyedTest` demands that a retry goes uncounted. |
+
+## A limit that only one leader heard of
+
+No second model had read this when it was made.
+
+| Test | Change |
+|---|---|
+| The simulator's `Limiter` | It notes `max-bytes` as reached whenever a leader is handed figures that add up to it. It used to look only before each exchange. In `mixed` seed 10382 one leader got a neighbour's old 2 bytes with another's new 3, which left no byte for each of four parts, and the next figure lowered the sum again. `RefusalOracle` took that leader's refusal for a false one. |

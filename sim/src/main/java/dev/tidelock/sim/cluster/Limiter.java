@@ -92,6 +92,10 @@ final class Limiter {
                 .ifPresent(leader -> leader.input(engine -> {
                     List<BacklogUse> own = engine.admin().backlogUses();
                     uses.put(id, own);
+                    if (isReached()) {
+                        // The leader goes by these figures, even if the next one that is read lowers their sum.
+                        noteLimit();
+                    }
                     engine.admin()
                             .limitBacklogs(
                                     diskBytes,

@@ -108,6 +108,11 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, 1300509, 1).failures()).isEmpty();
     }
 
+    @Test
+    void aLimitCountsThatOnlyOneLeaderHeardOf() {
+        assertThat(Seeds.run(Simulation::runMixed, 10382, 1).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {2001371, 2001506, 2003906, 2005646, 2008891})
     void aPutIsRefusedAndNotLostBeforeABufferThatALimitHasClosed(long seed) {

@@ -285,6 +285,28 @@ class TinyLimitsTest {
         return shard;
     }
 
+    /** The parts' figures are read at different moments, so their sum can reach the limit though the connector never has. */
+    @Test
+    void aPartGoesByTheOthersLastFiguresUntilTheNextCome() {
+        Limited shard = new Limited("(in, out) { fifo<9>(in, out) }", "in=0 out=1", 10_000);
+        shard.pass(100, () -> {});
+        Service in = shard.cluster.open("in");
+        in.put(item(0, 1000));
+        shard.pass(100, () -> {});
+
+        var reader = shard.cluster.host(shard.cluster.shardOf("out")).engine.admin();
+        BacklogUse own = reader.backlogUses().getFirst();
+        var stale = new BacklogUse(own.connector(), own.deployment(), 9500, own.maxBytes(), false, List.of());
+        reader.limitBacklogs(UNLIMITED, Map.of(own.deployment(), List.of(stale)));
+        shard.run(20, () -> {});
+        in.put(item(1, 1000));
+        shard.run(20, () -> {});
+        assertThat(in.completions()).isEqualTo(1);
+
+        shard.pass(100, () -> {});
+        assertThat(in.completions()).isEqualTo(2);
+    }
+
     @Test
     void jobsThatHaveLeftDoNotCount() {
         Limited shard = new Limited(JOBS.formatted(2), "", 100_000);
