@@ -80,8 +80,8 @@ final class ServedRegion extends AssembledRegion {
         part.noteNews();
         if (lane instanceof ClientLane takes && takes.isFree()) {
             client(takes).wake();
-        } else if (clients.get(lane) instanceof Client client) {
-            client.verdictSeq = 0;
+        } else if (clients.containsKey(lane)) {
+            clients.get(lane).verdictSeq = 0;
         }
     }
 
