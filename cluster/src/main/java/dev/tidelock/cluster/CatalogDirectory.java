@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -32,8 +33,26 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, ViewKee
         return withPort(
                 connector,
                 port,
-                (layout, found) ->
-                        new Route(view.sightings().shard(layout, found.place().shard()), found.operation()));
+                (layout, found) -> new Route(
+                        view.sightings().shard(layout, found.place().shard()),
+                        found.operation(),
+                        null,
+                        layout.partitioning()));
+    }
+
+    @Override
+    public @Nullable Route portInPartitions(String connector, String port) {
+        Catalog catalog = view.get();
+        Deployment first = catalog.deployments().firstPartition(connector);
+        Route route = first == null ? null : port(first.name(), port);
+        if (first == null || route != null) {
+            return route;
+        }
+        // Some may run another version.
+        return catalog.requireAll(connector).stream()
+                .flatMap(row -> Stream.ofNullable(port(row.name(), port)))
+                .findFirst()
+                .orElse(null);
     }
 
     @Override
@@ -111,7 +130,9 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, ViewKee
 
     @Override
     public List<String> ports(String connector) {
-        Deployment deployment = view.get().deployed(connector);
+        Catalog catalog = view.get();
+        Deployment deployment = Optional.ofNullable(catalog.deployed(connector))
+                .orElseGet(() -> catalog.deployments().firstPartition(connector));
         return deployment == null
                 ? List.of()
                 : List.copyOf(deployment.layout().ports().keySet());

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Release;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,11 @@ public interface Directory {
      * @throws ClusterException {@code UNAVAILABLE} if they are on their way between shards
      */
     default @Nullable Route closedPort(String connector, String port, @Nullable Operation operation) {
+        return null;
+    }
+
+    /** Where one of the connector's partitions runs the port. Null if it has no partitions, or none has that port. */
+    default @Nullable Route portInPartitions(String connector, String port) {
         return null;
     }
 
@@ -90,8 +96,17 @@ public interface Directory {
      * should then try again, for as long as the route exists.
      *
      * @param keeper for a closed port, the deployment that keeps its outcomes; otherwise null
+     * @param partitioning null unless the port runs in a partition
      */
-    record Route(int shard, Operation operation, @Nullable Long keeper) {
+    record Route(
+            int shard,
+            Operation operation,
+            @Nullable Long keeper,
+            @Nullable Partitioning partitioning) {
+        public Route(int shard, Operation operation, @Nullable Long keeper) {
+            this(shard, operation, keeper, null);
+        }
+
         public Route(int shard, Operation operation) {
             this(shard, operation, null);
         }

@@ -1,10 +1,14 @@
 package dev.tidelock.compiler;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Settings;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A connector placed on shards.
@@ -38,5 +42,20 @@ public record Plan(List<Part> parts, Map<String, Integer> portShards, int region
                         + fragment.cuts().size()
                         + 1)
                 .sum();
+    }
+
+    /** The same plan for another deployment, with each shard replaced. No two may become one. */
+    public Plan relabelled(String connector, long deployment, IntUnaryOperator shards) {
+        return new Plan(
+                parts.stream()
+                        .map(part -> part.relabelled(connector, deployment, shards))
+                        .sorted(Comparator.comparingInt(Part::shard))
+                        .toList(),
+                new LinkedHashMap<>(Maps.transformValues(portShards, shards::applyAsInt)),
+                regions,
+                fragments,
+                nodes.stream()
+                        .map(place -> new Place(place.region(), shards.applyAsInt(place.shard())))
+                        .toList());
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,11 @@ public interface Caller {
     /** Whether answers pile up on their way to the client. Items are then not read from the disk for it, nor put there to make room for more. */
     default boolean isCongested() {
         return false;
+    }
+
+    /** Whether it checks its puts' routes by that. If not, the session fails as if the port were elsewhere. */
+    default boolean routesBy(@Nullable Partitioning partitioning) {
+        return true;
     }
 
     /** Comes just before {@link #opened}, with the generation in which a later session would go on. */

@@ -10,6 +10,10 @@ public enum Problem {
     /** The {@code seq} was used with another value, or a {@code done} passes an unsettled operation. */
     CONFLICT,
     TOO_LARGE,
+    /** The put belongs to another partition. The message is only the name of that one's port. */
+    WRONG_PARTITION,
+    /** The put lacks what would pick its partition. */
+    NO_KEY,
     /** Too many operations or bytes are waiting or kept. The same request may be sent again later. */
     TOO_MANY,
     /** The client resumed on another connection. */

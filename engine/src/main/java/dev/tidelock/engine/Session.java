@@ -41,6 +41,9 @@ public interface Session {
 
     void put(long seq, Value value, long timeoutNanos);
 
+    /** A put that does not belong in this partition. Unless it repeats one that was accepted, it is rejected in those words. */
+    void putMisrouted(long seq, Value value, long timeoutNanos, Problem problem, String message);
+
     void take(long seq, long timeoutNanos);
 
     /** The same as a {@link #put} of each value, numbered from {@code firstSeq}. */

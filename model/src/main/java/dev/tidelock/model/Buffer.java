@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,5 +39,10 @@ public record Buffer(
         return Stream.of(kind.inputNames(), kind.outputNames())
                 .flatMap(side -> side.stream().map(end -> end.equals(side.getFirst()) ? name : name + BEFORE_END + end))
                 .toList();
+    }
+
+    Buffer relabelled(IntUnaryOperator shards) {
+        return new Buffer(
+                name, capacity, initial, shards.applyAsInt(writerShard), shards.applyAsInt(readerShard), keyed);
     }
 }

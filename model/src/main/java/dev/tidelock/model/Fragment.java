@@ -2,6 +2,7 @@ package dev.tidelock.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What one shard runs of one synchronous region: its own channels, and the wires that were cut.
@@ -23,6 +24,13 @@ public record Fragment(
     public Fragment(
             int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts) {
         this(region, shard, rank, nodes, atoms, ends, cuts, false);
+    }
+
+    Fragment relabelled(IntUnaryOperator shards) {
+        List<Cut> rewired = cuts.stream()
+                .map(cut -> new Cut(cut.wire(), cut.node(), cut.outgoing(), shards.applyAsInt(cut.neighbour())))
+                .toList();
+        return new Fragment(region, shards.applyAsInt(shard), rank, nodes, atoms, ends, rewired, relaysOnly);
     }
 
     /**

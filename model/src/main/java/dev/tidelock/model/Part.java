@@ -3,6 +3,7 @@ package dev.tidelock.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,5 +50,17 @@ public record Part(
 
     public Part savingAt(List<String> ports) {
         return new Part(connector, deployment, shard, fragments, buffers, ports, chosenSettings);
+    }
+
+    /** The same part of another deployment, with each shard replaced. */
+    public Part relabelled(String otherConnector, long otherDeployment, IntUnaryOperator shards) {
+        return new Part(
+                otherConnector,
+                otherDeployment,
+                shards.applyAsInt(shard),
+                fragments.stream().map(fragment -> fragment.relabelled(shards)).toList(),
+                buffers.stream().map(buffer -> buffer.relabelled(shards)).toList(),
+                savingPorts,
+                chosenSettings);
     }
 }

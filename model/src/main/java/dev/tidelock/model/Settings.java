@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param patienceMs the longest that ends are kept from younger steps, for a request whose partners never wait together.
  *     0 turns that off.
  * @param maxBytes its writers wait once the items in its buffers come to this. Null is no limit.
+ * @param partitioning null unless it is a partition. The catalog's leader sets it, and no digest covers it.
  */
 public record Settings(
         long patienceMs,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxBytes) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxBytes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partitioning partitioning) {
     private static final long MOST_PATIENCE_MS = 60_000;
 
     public static final Settings DEFAULT = new Settings(1000, null);
@@ -33,18 +35,32 @@ public record Settings(
         }
     }
 
+    public Settings(long patienceMs, @Nullable Long maxBytes) {
+        this(patienceMs, maxBytes, null);
+    }
+
     @JsonCreator
-    public static Settings orDefaults(
-            @JsonProperty("patienceMs") @Nullable Long patienceMs, @JsonProperty("maxBytes") @Nullable Long maxBytes) {
+    static Settings read(
+            @JsonProperty("patienceMs") @Nullable Long patienceMs,
+            @JsonProperty("maxBytes") @Nullable Long maxBytes,
+            @JsonProperty("partitioning") @Nullable Partitioning partitioning) {
+        return orDefaults(patienceMs, maxBytes).with(partitioning);
+    }
+
+    public static Settings orDefaults(@Nullable Long patienceMs, @Nullable Long maxBytes) {
         return new Settings(Objects.requireNonNullElse(patienceMs, DEFAULT.patienceMs), maxBytes);
     }
 
     public Settings withPatienceMs(long millis) {
-        return new Settings(millis, maxBytes);
+        return new Settings(millis, maxBytes, partitioning);
     }
 
     public Settings withMaxBytes(long bytes) {
-        return new Settings(patienceMs, bytes);
+        return new Settings(patienceMs, bytes, partitioning);
+    }
+
+    public Settings with(@Nullable Partitioning divided) {
+        return new Settings(patienceMs, maxBytes, divided);
     }
 
     /** Those that differ from the defaults, in words. Stored digests cover them, so the wording must stay. */

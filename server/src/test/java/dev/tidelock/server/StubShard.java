@@ -9,6 +9,7 @@ import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Value;
@@ -163,6 +164,11 @@ final class StubShard implements Leadership, Engine {
             @Override
             public void put(long seq, Value value, long timeoutNanos) {
                 heard.add("put " + seq + " " + value);
+            }
+
+            @Override
+            public void putMisrouted(long seq, Value value, long timeoutNanos, Problem problem, String message) {
+                caller.rejected(seq, problem, message);
             }
 
             @Override

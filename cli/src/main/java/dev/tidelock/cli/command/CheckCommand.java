@@ -1,15 +1,18 @@
 package dev.tidelock.cli.command;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidelock.automaton.deadlock.Deadlocks;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Separability;
 import dev.tidelock.model.Connector;
 import dev.tidelock.treo.Treo;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,7 +24,8 @@ import picocli.CommandLine.Mixin;
             "  tidelock check examples/alternator.treo",
             "  tidelock check examples/hard/funnel.treo --param n=400 --json"
         },
-        description = "The exit code is 1 for a proven deadlock.")
+        description =
+                "The exit code is 1 for a proven deadlock, or for a connector that would mean something else in its --partitions.")
 final class CheckCommand implements Callable<Integer> {
     private static final int PORTS_SHOWN = 20;
 
@@ -29,12 +33,15 @@ final class CheckCommand implements Callable<Integer> {
     ConnectorSource source;
 
     @Mixin
+    PartitionOptions partitions;
+
+    @Mixin
     Output output;
 
     /** A way into a deadlock, and what the buffers and cells then hold. */
     record Deadlock(List<String> path, boolean shortest, List<String> state) {}
 
-    /** {@code verdict} is "none", "proven" or "undecided": an empty {@code deadlocks} does not say which. */
+    /** {@code verdict} is "none", "proven" or "undecided": an empty {@code deadlocks} does not say which. {@code notSeparable} is null without partitions. */
     record Result(
             String name,
             List<Port> ports,
@@ -44,7 +51,10 @@ final class CheckCommand implements Callable<Integer> {
             List<Deadlock> deadlocks,
             String verdict,
             List<String> neverFire,
-            List<String> warnings) {}
+            List<String> warnings,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<String> notSeparable) {}
 
     @Override
     public Integer call() {
@@ -56,6 +66,9 @@ final class CheckCommand implements Callable<Integer> {
                 .toList();
         Deadlocks.Report found = Deadlocks.analyse(plan.parts());
         boolean proven = found.verdict() == Deadlocks.Verdict.PROVEN;
+        List<String> objections = partitions.asked(source.name()) == null
+                ? null
+                : new Separability(connector, partitions.key).objections();
         Result result = new Result(
                 source.name(),
                 ports,
@@ -66,13 +79,24 @@ final class CheckCommand implements Callable<Integer> {
                 found.verdict().name().toLowerCase(Locale.ROOT),
                 found.neverFire(),
                 Stream.concat(compiled.warnings().stream(), found.warnings().stream())
-                        .toList());
+                        .toList(),
+                objections);
+        boolean refused = objections != null && !objections.isEmpty() && !partitions.independent;
         output.report(result, () -> {
             Shape.print(result.name(), result.channels(), plan.regions(), plan.fragments(), ports);
             print(found);
             result.warnings().forEach(warning -> Output.line("warning: " + warning));
+            if (objections != null) {
+                Output.line(
+                        objections.isEmpty()
+                                ? "Partitions: each key is served as it would be without them."
+                                : refused
+                                        ? "Partitions: it would mean something else, which --independent accepts:"
+                                        : "Partitions: independent, so that:");
+                objections.forEach(objection -> Output.line("  " + objection));
+            }
         });
-        return proven ? Failure.REFUSED : 0;
+        return proven || refused ? Failure.REFUSED : 0;
     }
 
     private static void print(Deadlocks.Report found) {

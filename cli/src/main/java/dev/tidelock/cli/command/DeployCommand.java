@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
             "Run a connector on the cluster, or change one that runs.",
             "",
             "  tidelock deploy examples/queue.treo",
+            "  tidelock deploy examples/queue.treo --partitions 8 --key order.id",
             "  tidelock deploy examples/hard/funnel.treo --param n=40 --name intake --placement rules.yaml"
         },
         description = "Returns when the ports are ready. The same deploy twice changes nothing. For a change, it shows"
@@ -71,6 +72,9 @@ final class DeployCommand implements Callable<Integer> {
     boolean reuse;
 
     @Mixin
+    PartitionOptions partitionOptions;
+
+    @Mixin
     Consent consent;
 
     @Mixin
@@ -83,10 +87,11 @@ final class DeployCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         String name = Objects.requireNonNullElse(givenName, source.name());
         Settings settings = settings();
+        Deploy.Partitions partitions = partitionOptions.asked(name);
         Connector connector = source.compile();
         List<PlacementRule> rules = source.rules(connector, this::sites);
         Deploy.Reply preview =
-                deploy(new Deploy(name, connector, rules, settings, force, false, keep, drop, reuse), "");
+                deploy(new Deploy(name, connector, rules, settings, force, false, keep, drop, reuse, partitions), "");
         if (preview.applied()) {
             return report(preview, preview.changed() ? "Deployed " + name : name + " is unchanged");
         }
@@ -100,7 +105,9 @@ final class DeployCommand implements Callable<Integer> {
         // An answer to the question holds only for the difference that was shown.
         String ifVersion = consent.given ? "" : preview.ifVersion();
         return report(
-                deploy(new Deploy(name, connector, rules, settings, force, true, keep, drop, reuse), ifVersion),
+                deploy(
+                        new Deploy(name, connector, rules, settings, force, true, keep, drop, reuse, partitions),
+                        ifVersion),
                 "Changed " + name);
     }
 
@@ -125,8 +132,10 @@ final class DeployCommand implements Callable<Integer> {
     }
 
     private int report(Deploy.Reply reply, String lead) {
+        String each = reply.partitions() == null ? "" : ", in " + Output.count(reply.partitions(), "partition");
         output.report(
-                reply, () -> Shape.print(lead, reply.channels(), reply.regions(), reply.fragments(), reply.ports()));
+                reply,
+                () -> Shape.print(lead + each, reply.channels(), reply.regions(), reply.fragments(), reply.ports()));
         return 0;
     }
 }

@@ -153,8 +153,15 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     @Override
     public Deploy.Reply deploy(Deploy request) {
-        return change(
-                Controller.DEPLOY, Subject.connector(request.name()), deployCheck.check(request), DEPLOY_PATIENCE);
+        Controller.Checked checked = deployCheck.check(request);
+        Subject subject = Subject.connector(request.name());
+        // A leader of release 0.5.0 would overlook them.
+        if ((request.partitions() != null || !subject.key().equals(request.name())) && fresh().level() < Levels.TYPED) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "partitions need all servers on release 0.6.0, and then `tidelock upgrade --finish`");
+        }
+        return change(Controller.DEPLOY, subject, checked, DEPLOY_PATIENCE);
     }
 
     @Override
@@ -460,7 +467,9 @@ public final class AdminDispatcher implements ClusterAdmin {
     /** A catalog that has the connector, or that shows for certain that it is not deployed. */
     private Look lookFor(String connector) {
         Look look = look();
-        if (look.catalog().deployed(connector) != null || !look.unconfirmed()) {
+        if (look.catalog().deployed(connector) != null
+                || look.catalog().deployments().firstPartition(connector) != null
+                || !look.unconfirmed()) {
             return look;
         }
         if (!Waiting.result(viewKeeper.confirm())) {

@@ -197,7 +197,11 @@ final class Census {
         Stream<Deployment> changing = catalog.deployments()
                 .unfinished()
                 .filter(row -> Problems.ofChange(row).isPresent());
-        return Streams.concat(troubled, displaced, changing)
+        Stream<Deployment> uneven = catalog.deployments().deployed().stream()
+                .filter(name -> name.indexOf('@') >= 0)
+                .map(catalog::requireDeployed)
+                .filter(row -> PartitionStatus.problems(catalog, row).findAny().isPresent());
+        return Streams.concat(troubled, displaced, changing, uneven)
                 .filter(row -> page.isLater(row.name()))
                 .flatMap(row -> status(row, false).problems().stream())
                 .distinct()
@@ -464,6 +468,7 @@ final class Census {
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
                 Problems.ofChange(deployment).stream(),
+                PartitionStatus.problems(catalog, deployment),
                 Problems.outsideSite(catalog, deployment));
         return new Status.ConnectorStatus(
                 deployment.name(),
@@ -474,6 +479,7 @@ final class Census {
                 fills.bufferedItems(layout),
                 backlogs,
                 Subject.connector(deployment.name()).versionIn(catalog),
-                problems.toList());
+                problems.toList(),
+                PartitionStatus.of(deployment));
     }
 }

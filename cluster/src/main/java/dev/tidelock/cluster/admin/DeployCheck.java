@@ -9,6 +9,7 @@ import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;
+import dev.tidelock.keys.PartitionNames;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ final class DeployCheck {
 
     Controller.Checked check(Deploy request) {
         requireName(request.name());
+        checkPartitions(request);
         if (request.connector() == null || request.placement().stream().anyMatch(Objects::isNull)) {
             throw bad("a deploy needs a connector, and each of its placement rules must be an object");
         }
@@ -56,8 +58,20 @@ final class DeployCheck {
         return new Controller.Checked(request, Digests.ofDeploy(meaning, request.placement(), request.settings()));
     }
 
+    private static void checkPartitions(Deploy request) {
+        if (request.settings().partitioning() != null) {
+            throw bad("'settings' has no 'partitioning'; ask for 'partitions' beside it");
+        }
+        Deploy.Partitions asked = request.partitions();
+        if (asked != null) {
+            asked.problem(request.name()).ifPresent(problem -> {
+                throw bad(problem);
+            });
+        }
+    }
+
     static void requireName(@Nullable String name) {
-        if (name == null || !NAME.matcher(name).matches()) {
+        if (name == null || !NAME.matcher(PartitionNames.wholeOf(name)).matches()) {
             throw bad("a connector's name has 1 to " + NAME_LENGTH + " ASCII letters, digits, '_', '-' and '.',"
                     + " and does not start with '-' or '.'");
         }

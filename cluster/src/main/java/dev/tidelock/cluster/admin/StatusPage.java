@@ -12,13 +12,13 @@ import java.util.function.Predicate;
 /**
  * The connectors that one answer of {@code status} lists.
  *
- * @param inDetail whether it has the one connector that was named
+ * @param inDetail whether it has the one connector that was named, or its partitions
  * @param later how many of the wanted follow its last
  */
 record StatusPage(Catalog catalog, List<Deployment> rows, boolean inDetail, Predicate<String> wanted, int later) {
     static StatusPage of(Catalog catalog, Status request, Predicate<String> visible) {
         if (request.connector() != null) {
-            return new StatusPage(catalog, List.of(catalog.requireDeployed(request.connector())), true, _ -> false, 0);
+            return new StatusPage(catalog, catalog.requireAll(request.connector()), true, _ -> false, 0);
         }
         Predicate<String> wanted = visible.and(Pages.matching(request.match()));
         NavigableSet<String> all = catalog.deployments().deployed();

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Wildcard;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,12 @@ public final class Pages {
 
     private Pages() {}
 
-    /** Without a pattern, every name matches. */
+    /** Without a pattern, every name matches. A partition also matches by its connector's name. */
     public static Predicate<String> matching(@Nullable String pattern) {
-        return pattern == null ? _ -> true : new Wildcard(pattern)::matches;
+        if (pattern == null) {
+            return _ -> true;
+        }
+        var wildcard = new Wildcard(pattern);
+        return name -> wildcard.matches(name) || wildcard.matches(PartitionNames.wholeOf(name));
     }
 }

@@ -115,6 +115,7 @@ public record Status(
      * One connector.
      *
      * @param state "running", "installing", "changing" or "stopping"
+     * @param partition null unless it is one
      * @param bufferedItems in the buffers that answered, without dead letters and the connector's own tokens; null from release 0.5.0
      * @param problems what an operator should mend, in words
      */
@@ -127,7 +128,20 @@ public record Status(
             @Nullable Long bufferedItems,
             List<BufferBacklog> backlogs,
             String ifVersion,
-            List<String> problems) {}
+            List<String> problems,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Partition partition) {}
+
+    /**
+     * Which partition a connector is.
+     *
+     * @param of the name that stands for them all
+     * @param key null for the writer's name
+     * @param version the same in all that run the same deploy
+     */
+    public record Partition(
+            String of, int index, int count, @Nullable String key, String version) {}
 
     /**
      * One fragment, or several on one shard that have only hidden nodes. Those are listed singly only if the request

@@ -219,11 +219,25 @@ public record Catalog(
     /** As {@link #deployed}, for a name that a user gave. */
     public Deployment requireDeployed(@Nullable String name) {
         Deployment deployment = name == null ? null : deployed(name);
+        if (deployment == null && name != null && deployments.firstPartition(name) != null) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST,
+                    name + " has partitions, and this is for one of them: name it as " + name + "@INDEX");
+        }
         if (deployment == null) {
             throw new ClusterException(
                     ClusterException.Kind.NOT_FOUND, "no connector named '" + name + "' is deployed");
         }
         return deployment;
+    }
+
+    /** The connector of that name, or else all its partitions. It throws as {@link #requireDeployed} does. */
+    public List<Deployment> requireAll(@Nullable String name) {
+        return name == null || deployments.firstPartition(name) == null
+                ? List.of(requireDeployed(name))
+                : deployments.family(name).stream()
+                        .filter(row -> !row.isStopped())
+                        .toList();
     }
 
     /** The server that a user named. */

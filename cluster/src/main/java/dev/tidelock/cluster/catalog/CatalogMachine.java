@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
@@ -8,19 +9,31 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One of the catalog's own copies: the catalog, and the definitions of the layouts that it names. */
 public final class CatalogMachine implements StateMachine {
-    /** A log record, or a snapshot. Definitions are packed, by the id of their layout. */
-    public record Entry(Catalog delta, Map<Long, ByteString> definitions) implements Snapshot {
+    /** A log record, or a snapshot. Definitions are packed, by the id of their layout, but those of partitions are shared. */
+    public record Entry(
+            Catalog delta,
+            Map<Long, ByteString> definitions,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SharedDefinition> shared)
+            implements Snapshot {
+        public Entry {
+            shared = Objects.requireNonNullElse(shared, List.of());
+        }
+
+        public Entry(Catalog delta, Map<Long, ByteString> definitions) {
+            this(delta, definitions, List.of());
+        }
+
         @Override
         public void writeTo(OutputStream output) throws IOException {
             Codec.write(this, output);
@@ -37,7 +50,7 @@ public final class CatalogMachine implements StateMachine {
 
     private final CatalogView view;
     private final Leading leading;
-    private final Map<Long, ByteString> definitions = new ConcurrentHashMap<>();
+    private final Definitions definitions = new Definitions();
     private volatile Catalog catalog = Catalog.EMPTY;
 
     public CatalogMachine(CatalogView view, Leading leading) {
@@ -51,13 +64,12 @@ public final class CatalogMachine implements StateMachine {
     }
 
     public boolean hasDefinition(long layout) {
-        return definitions.containsKey(layout);
+        return definitions.has(layout);
     }
 
-    /** Reads it anew each time, which for a large connector takes seconds and much memory. */
+    /** See {@link Definitions#get}. */
     public @Nullable Definition definition(long layout) {
-        ByteString packed = definitions.get(layout);
-        return packed == null ? null : Codec.unpack(packed, Definition.class);
+        return definitions.get(layout);
     }
 
     @Override
@@ -67,19 +79,19 @@ public final class CatalogMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
-        return new Entry(catalog, new TreeMap<>(definitions));
+        return definitions.entryWith(catalog);
     }
 
     @Override
     public void restore(InputStream snapshot) throws IOException {
         Entry whole = Codec.read(ByteString.readFrom(snapshot), Entry.class);
         add(Catalog.EMPTY, whole);
-        definitions.keySet().retainAll(whole.definitions().keySet());
+        Sets.difference(definitions.layouts(), Definitions.of(whole).layouts()).forEach(definitions::remove);
     }
 
     private void add(Catalog base, Entry entry) {
         Catalog next = base.merge(entry.delta());
-        definitions.putAll(entry.definitions());
+        definitions.addAll(entry);
         for (String connector : entry.delta().deployments().rows().keySet()) {
             Sets.difference(layoutsInUse(base, connector), layoutsInUse(next, connector))
                     .forEach(definitions::remove);

@@ -27,8 +27,12 @@ public sealed interface Deploying extends State {
         return earlier == null ? null : change.apply(earlier);
     }
 
-    /** Installs the parts, with the earlier clients' outcomes. They fire nothing. */
-    record Installing(Layout layout, @Nullable Layout earlier) implements Deploying {
+    /** Installs the parts, with the earlier clients' outcomes. They fire nothing. With {@code repartitioned}, it ends those clients' generations. */
+    record Installing(Layout layout, @Nullable Layout earlier, boolean repartitioned) implements Deploying {
+        public Installing(Layout layout, @Nullable Layout earlier) {
+            this(layout, earlier, false);
+        }
+
         @Override
         public String word() {
             return "installing";
@@ -46,7 +50,7 @@ public sealed interface Deploying extends State {
 
         @Override
         public State withLayouts(UnaryOperator<Layout> change) {
-            return new Installing(change.apply(layout), changed(earlier, change));
+            return new Installing(change.apply(layout), changed(earlier, change), repartitioned);
         }
     }
 

@@ -3,8 +3,10 @@ package dev.tidelock.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
+import dev.tidelock.keys.PartitionNames;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -142,6 +144,34 @@ public final class Deployments {
     /** The names that have been deployed, and not undeployed. */
     public NavigableSet<String> deployed() {
         return derived().deployed;
+    }
+
+    /** The rows of {@code NAME} and of each {@code NAME@INDEX}, those of undeployed names too, in that order and by index. */
+    public List<Deployment> family(String name) {
+        return Stream.concat(
+                        Stream.ofNullable(get(name)),
+                        partitionRows(name).sorted(Comparator.comparingInt(row -> PartitionNames.indexOf(row.name()))))
+                .toList();
+    }
+
+    /** Whether some {@code NAME@INDEX} has a row, be it undeployed. */
+    public boolean hasPartitionRows(String name) {
+        return partitionRows(name).findAny().isPresent();
+    }
+
+    /** One of the name's partitions, by which clients are routed. Null if it has none, or is itself deployed. */
+    public @Nullable Deployment firstPartition(String name) {
+        String first = deployed().ceiling(name + "@");
+        return first == null || !first.startsWith(name + "@") || deployed().contains(name) ? null : get(first);
+    }
+
+    private Stream<Deployment> partitionRows(String name) {
+        String prefix = name + "@";
+        return Stream.iterate(
+                        table.rows().ceilingEntry(prefix),
+                        row -> row != null && row.getKey().startsWith(prefix),
+                        row -> table.rows().higherEntry(row.getKey()))
+                .map(row -> row.getValue().value());
     }
 
     /** The deployed connector whose {@link Deployment#layout} has that id. */

@@ -3,14 +3,14 @@ package dev.tidelock.cluster.catalog;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
 
-import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.net.Levels;
 import dev.tidelock.net.environment.Chance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** The rows that one record of the catalog's log writes. */
 public final class Edit {
@@ -27,7 +27,7 @@ public final class Edit {
     private final Map<Integer, Table.Row<Shard>> shards = new HashMap<>();
     private final Map<String, Table.Row<Deployment>> deployments = new HashMap<>();
 
-    private final Map<Long, ByteString> definitions = new HashMap<>();
+    private final Definitions definitions = new Definitions();
     private Facts facts = Facts.NONE;
     private String clusterId;
     private long version;
@@ -45,6 +45,19 @@ public final class Edit {
 
     public long version() {
         return version;
+    }
+
+    /** Gives so many new layouts an id each, the last of which is this edit's version. It must come before any row. */
+    public PrimitiveIterator.OfLong layoutIds(int count) {
+        checkState(isEmpty(), "rows have been stamped already");
+        long first = version;
+        version += count - 1;
+        return LongStream.rangeClosed(first, version).iterator();
+    }
+
+    /** The catalog's fact as this edit leaves it so far. */
+    <K extends Comparable<K>, V> V getOr(Fact<K, V> fact, K key, V absent) {
+        return facts.getOr(fact, key, base.facts().getOr(fact, key, absent));
     }
 
     /** Makes this edit a {@linkplain History mark}, with a version above that one too. It must come before any row. */
@@ -113,11 +126,11 @@ public final class Edit {
     }
 
     public void put(long layout, Definition definition) {
-        putPacked(layout, Codec.pack(definition));
+        definitions.put(layout, definition);
     }
 
-    public void putPacked(long layout, ByteString definition) {
-        definitions.put(layout, definition);
+    public void put(Definitions packed) {
+        definitions.addAll(packed);
     }
 
     public void put(RecentCall call) {
@@ -220,15 +233,13 @@ public final class Edit {
     }
 
     public CatalogMachine.Entry entry() {
-        return new CatalogMachine.Entry(
-                new Catalog(
-                        Catalog.formatAt(level()),
-                        clusterId,
-                        version(),
-                        new Table<>(servers),
-                        new Table<>(shards),
-                        new Deployments(deployments),
-                        facts),
-                definitions);
+        return definitions.entryWith(new Catalog(
+                Catalog.formatAt(level()),
+                clusterId,
+                version(),
+                new Table<>(servers),
+                new Table<>(shards),
+                new Deployments(deployments),
+                facts));
     }
 }

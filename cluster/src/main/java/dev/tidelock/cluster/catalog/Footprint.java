@@ -133,9 +133,9 @@ public final class Footprint {
 
     private static boolean begins(Catalog before, Deployment next) {
         Deployment known = before.deployments().get(next.name());
-        return (known == null || known.isSettled())
+        return (known == null || known.isSettled() || known.state() instanceof Undeploying.Pausing)
                 && switch (next.state()) {
-                    case Deploying.Installing _, Changing.Freezing _, Moving.Sending _ -> true;
+                    case Deploying.Installing _, Changing.Freezing _, Moving.Sending _, Undeploying.Yielding _ -> true;
                     default -> false;
                 };
     }

@@ -27,13 +27,12 @@ public final class ForgottenNames {
         edit.set(
                 Fact.FORGOTTEN,
                 key(name),
-                Stream.concat(row(edit.base(), name).stream(), Stream.of(entry(name)))
-                        .toList());
+                Stream.concat(row(edit, name).stream(), Stream.of(entry(name))).toList());
     }
 
     /** Refuses a forgotten name, unless it is to be reused. It then counts as forgotten no longer. */
     public static void admit(Edit edit, String name, boolean reuse) {
-        List<String> row = row(edit.base(), name);
+        List<String> row = row(edit, name);
         if (!row.contains(entry(name))) {
             return;
         }
@@ -64,8 +63,8 @@ public final class ForgottenNames {
         rows.forEach((key, entries) -> edit.set(Fact.FORGOTTEN, key, List.copyOf(entries)));
     }
 
-    private static List<String> row(Catalog catalog, String name) {
-        return catalog.facts().getOr(Fact.FORGOTTEN, key(name), List.of());
+    private static List<String> row(Edit edit, String name) {
+        return edit.getOr(Fact.FORGOTTEN, key(name), List.of());
     }
 
     private static String key(String name) {

@@ -1,8 +1,10 @@
 package dev.tidelock.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Partitioning;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param lineage null only in an old format
  * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
  * @param format 0 for one of an earlier release, until {@code upgrade.Conversion} has filled in what it lacks
+ * @param partitioning null unless the connector is a partition
  */
 public record Layout(
         long id,
@@ -36,7 +39,8 @@ public record Layout(
         List<BufferPlace> buffers,
         @Nullable Lineage lineage,
         @Nullable String keptAt,
-        int format) {
+        int format,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partitioning partitioning) {
     public static final int FORMAT = 3;
 
     public Layout {
@@ -172,28 +176,49 @@ public record Layout(
                 .collect(Collectors.toSet());
     }
 
+    /** See {@link Partitioning#epochOf}. */
+    public long epoch() {
+        return Partitioning.epochOf(partitioning);
+    }
+
     public boolean needsConversion() {
         return format < FORMAT;
     }
 
     public Layout converted() {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, FORMAT);
+        return new Layout(
+                id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, FORMAT, partitioning);
     }
 
     public Layout withKeptAt(@Nullable String server) {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, server, format);
+        return new Layout(
+                id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, server, format, partitioning);
     }
 
     public Layout withDigest(String next) {
-        return new Layout(id, next, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, format);
+        return new Layout(
+                id, next, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, format, partitioning);
     }
 
     public Layout withLineage(Lineage inherited) {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, inherited, keptAt, format);
+        return new Layout(
+                id,
+                digest,
+                size,
+                parts,
+                ports,
+                closedPorts,
+                fragments,
+                buffers,
+                inherited,
+                keptAt,
+                format,
+                partitioning);
     }
 
     public Layout withClosedPorts(Map<String, ClosedPort> closed) {
-        return new Layout(id, digest, size, parts, ports, closed, fragments, buffers, lineage, keptAt, format);
+        return new Layout(
+                id, digest, size, parts, ports, closed, fragments, buffers, lineage, keptAt, format, partitioning);
     }
 
     /** Gives each part the ties that are listed under its origin. */
@@ -202,7 +227,8 @@ public record Layout(
                 .map(part -> new PartPlace(
                         part.shard(), part.load(), part.neighbours(), ties.get(part.origin()), part.travels()))
                 .toList();
-        return new Layout(id, digest, size, tied, ports, closedPorts, fragments, buffers, lineage, keptAt, format);
+        return new Layout(
+                id, digest, size, tied, ports, closedPorts, fragments, buffers, lineage, keptAt, format, partitioning);
     }
 
     /** This layout after the part on shard {@code from} has moved. */
@@ -241,7 +267,8 @@ public record Layout(
                         .toList(),
                 lineage,
                 keptAt,
-                format);
+                format,
+                partitioning);
     }
 
     /** Whether it is what an undeploy has left. */
@@ -256,7 +283,18 @@ public record Layout(
 
     Layout erasedAs(long newId) {
         return new Layout(
-                newId, digest, size, List.of(), Map.of(), Map.of(), List.of(), List.of(), Lineage.NONE, null, FORMAT);
+                newId,
+                digest,
+                size,
+                List.of(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                Lineage.NONE,
+                null,
+                FORMAT,
+                null);
     }
 
     /** All that must be remembered of a layout that no longer runs. */
@@ -265,6 +303,17 @@ public record Layout(
                 .map(part -> new PartPlace(part.shard(), 0, List.of(), null, null))
                 .toList();
         return new Layout(
-                id, digest, size, idle, Map.of(), closedPorts, List.of(), List.of(), Lineage.NONE, null, format);
+                id,
+                digest,
+                size,
+                idle,
+                Map.of(),
+                closedPorts,
+                List.of(),
+                List.of(),
+                Lineage.NONE,
+                null,
+                format,
+                partitioning);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.catalog;
 
 import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
 
+import dev.tidelock.keys.PartitionNames;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,9 +45,9 @@ public final class Pruning {
         Table<String, String> versions = catalog.facts().table(Fact.CONNECTOR_VERSION);
         Predicate<String> isOld = name -> versions.stamp(name) <= horizon;
         List<String> unneeded = Stream.concat(
-                        names.stream().filter(isOld),
+                        names.stream().map(PartitionNames::wholeOf).distinct().filter(isOld),
                         versions.keysAfter(earlierHorizon).takeWhile(isOld))
-                .filter(name -> deployments.get(name) == null)
+                .filter(name -> deployments.get(name) == null && !deployments.hasPartitionRows(name))
                 .toList();
         return new Catalog(
                 catalog.format(),

@@ -46,7 +46,11 @@ record StoredDeployment(
         CLEARING,
         ABANDONING,
         FORGETTING,
-        STOPPED
+        STOPPED,
+        // From level 3 on.
+        PAUSING,
+        YIELDING,
+        REINSTALLING
     }
 
     enum GivenUp {
@@ -110,7 +114,7 @@ record StoredDeployment(
             case State.Running _ -> Stage.RUNNING;
             case State.Stopped _ -> Stage.STOPPED;
             case State.Resuming _ -> Stage.THAWING;
-            case Deploying.Installing _ -> Stage.INSTALLING;
+            case Deploying.Installing installing -> installing.repartitioned() ? Stage.REINSTALLING : Stage.INSTALLING;
             case Deploying.Starting _, Changing.Switching _ -> Stage.RETIRING;
             case Deploying.Abandoning _ -> Stage.ABANDONING;
             case Changing.Freezing _ -> Stage.FREEZING;
@@ -120,6 +124,8 @@ record StoredDeployment(
             case Moving.Settling _ -> Stage.SETTLING;
             case Moving.Staying _ -> Stage.STAYING;
             case Undeploying.Stopping _ -> Stage.STOPPING;
+            case Undeploying.Pausing _ -> Stage.PAUSING;
+            case Undeploying.Yielding _ -> Stage.YIELDING;
             case Undeploying.Clearing _ -> Stage.CLEARING;
             case Undeploying.Forgetting _ -> Stage.FORGETTING;
             case Forcing.Halting _ -> Stage.FORCING;
@@ -165,7 +171,7 @@ record StoredDeployment(
             case RUNNING -> new State.Running(layout, known.mismatch());
             case STOPPED -> new State.Stopped(layout, dropped, toldTo);
             case THAWING -> new State.Resuming(layout, known.refusal(), known.mismatch());
-            case INSTALLING -> new Deploying.Installing(layout, other);
+            case INSTALLING, REINSTALLING -> new Deploying.Installing(layout, other, stage == Stage.REINSTALLING);
             case ABANDONING -> new Deploying.Abandoning(layout, other, known.refusal());
             case FREEZING -> new Changing.Freezing(layout, requireNonNull(other));
             case REPLACING -> new Changing.Filling(requireNonNull(other), layout, known.heirs());
@@ -177,6 +183,8 @@ record StoredDeployment(
             case SETTLING -> new Moving.Settling(layout, requireNonNull(move), fetch);
             case STAYING -> new Moving.Staying(layout, requireNonNull(move), known.refusal());
             case STOPPING -> new Undeploying.Stopping(layout, toForget);
+            case PAUSING -> new Undeploying.Pausing(layout);
+            case YIELDING -> new Undeploying.Yielding(layout, requireNonNull(other));
             case CLEARING -> new Undeploying.Clearing(layout, dropped);
             case FORGETTING -> new Undeploying.Forgetting(layout, dropped, toldTo);
             case FORCING -> new Forcing.Halting(layout, forced != null);

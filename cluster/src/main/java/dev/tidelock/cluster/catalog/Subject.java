@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.catalog;
 
 import com.google.common.base.Ascii;
+import dev.tidelock.keys.PartitionNames;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -34,12 +35,17 @@ public record Subject(
         return new Subject(label, Fact.SUBJECT_VERSION, label, _ -> 1, _ -> {});
     }
 
+    /** A connector's partitions are one subject with it, so that a call about one cannot overtake a call about all. */
     public static Subject connector(String name) {
+        String whole = PartitionNames.wholeOf(name);
         return new Subject(
-                "the connector " + name,
+                "the connector " + whole,
                 Fact.CONNECTOR_VERSION,
-                name,
-                catalog -> catalog.deployments().stamp(name),
+                whole,
+                catalog -> catalog.deployments().family(whole).stream()
+                        .mapToLong(row -> catalog.deployments().stamp(row.name()))
+                        .max()
+                        .orElse(0),
                 catalog -> catalog.requireDeployed(name));
     }
 

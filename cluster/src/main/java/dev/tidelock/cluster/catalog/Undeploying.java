@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Running -> Stopping -> Clearing -> Stopped
  *            Stopping -> Resuming -> Running       if it holds items
  * Stopped -> Forgetting -> Stopped
+ * Running -> Pausing -> Clearing -> Stopped        with the other partitions
+ *            Pausing -> Yielding -> Installing     if their number or key changes
+ *            Pausing -> Resuming -> Running        if one holds items, or the leader is replaced
  * </pre>
  */
 public sealed interface Undeploying extends State {
@@ -33,6 +37,42 @@ public sealed interface Undeploying extends State {
         @Override
         public State withLayouts(UnaryOperator<Layout> change) {
             return new Stopping(change.apply(layout), toForget);
+        }
+    }
+
+    /** Stands still with the other partitions, while one call decides for them all. No other leader goes on with that. */
+    record Pausing(Layout layout) implements Undeploying {
+        @Override
+        public boolean isCertain() {
+            return false;
+        }
+
+        @Override
+        public State withLayouts(UnaryOperator<Layout> change) {
+            return new Pausing(change.apply(layout));
+        }
+    }
+
+    /** As {@link Clearing}, for a partition that is then deployed again, with other keys. */
+    record Yielding(Layout layout, Layout next) implements Undeploying {
+        @Override
+        public String word() {
+            return "changing";
+        }
+
+        @Override
+        public List<Layout> layouts() {
+            return List.of(layout, next);
+        }
+
+        @Override
+        public Layout serving(String port) {
+            return next;
+        }
+
+        @Override
+        public State withLayouts(UnaryOperator<Layout> change) {
+            return new Yielding(change.apply(layout), change.apply(next));
         }
     }
 

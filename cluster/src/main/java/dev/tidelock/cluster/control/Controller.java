@@ -26,6 +26,8 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.deploy.Deployer;
 import dev.tidelock.cluster.control.deploy.LetterReleases;
+import dev.tidelock.cluster.control.deploy.PartitionDeploys;
+import dev.tidelock.cluster.control.deploy.Partitions;
 import dev.tidelock.cluster.control.deploy.Purges;
 import dev.tidelock.cluster.control.deploy.Undeploys;
 import dev.tidelock.cluster.control.level.Upgrades;
@@ -150,6 +152,7 @@ public final class Controller implements Copy.CatalogDuty {
             CompletableFuture<Void> checkedViews,
             Roster roster,
             Deployer deployer,
+            PartitionDeploys deploys,
             Undeploys undeploys,
             Purges purges,
             LetterReleases letters,
@@ -364,14 +367,13 @@ public final class Controller implements Copy.CatalogDuty {
                             copy,
                             Subject.connector(request.name()),
                             () -> {},
-                            attempt ->
-                                    withRoom.apply(() -> term.deployer().deploy(request, checked.digest(), attempt)));
+                            attempt -> withRoom.apply(() -> term.deploys().deploy(request, checked.digest(), attempt)));
         } catch (StaleVersionException stale) {
             if (!copy.ifVersion().isEmpty()) {
                 throw stale;
             }
             return Codec.pack(withRoom.apply(
-                    () -> term.deployer().compare(request, checked.digest()).orElseThrow(() -> stale)));
+                    () -> term.deploys().compare(request, checked.digest()).orElseThrow(() -> stale)));
         }
     }
 
@@ -435,6 +437,7 @@ public final class Controller implements Copy.CatalogDuty {
         Geography geography = new Geography(calls, writer::committed, roster);
         Rollouts rollouts = new Rollouts(writer, calls, leaders, threads);
         Deployer deployer = new Deployer(writer, roster, geography, rollouts);
+        Partitions partitions = new Partitions(writer, calls);
         Rollbacks rollbacks = new Rollbacks(
                 config.self().id(),
                 writer,
@@ -452,7 +455,8 @@ public final class Controller implements Copy.CatalogDuty {
                 checkedViews,
                 roster,
                 deployer,
-                new Undeploys(writer, deployer, rollouts),
+                new PartitionDeploys(writer, roster, deployer, rollouts, partitions),
+                new Undeploys(writer, deployer, rollouts, partitions),
                 new Purges(writer, deployer),
                 new LetterReleases(writer, deployer, rollouts),
                 new Departures(writer, view),

@@ -255,7 +255,8 @@ final class World {
                         List.of(),
                         Lineage.NONE,
                         null,
-                        Layout.FORMAT));
+                        Layout.FORMAT,
+                        null));
         parts.forEach(
                 part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));
     }

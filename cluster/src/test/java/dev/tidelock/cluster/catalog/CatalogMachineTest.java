@@ -69,6 +69,17 @@ class CatalogMachineTest {
         var fragments = List.of(new Layout.FragmentPlace(1, List.of(), List.of(0)));
         var size = new Layout.Size(1, 1, 1, 0);
         return new Layout(
-                id, "", size, List.of(), Map.of(), Map.of(), fragments, List.of(), Lineage.NONE, null, Layout.FORMAT);
+                id,
+                "",
+                size,
+                List.of(),
+                Map.of(),
+                Map.of(),
+                fragments,
+                List.of(),
+                Lineage.NONE,
+                null,
+                Layout.FORMAT,
+                null);
     }
 }

@@ -36,7 +36,8 @@ public final class Catalogs {
                 List.of(),
                 Lineage.NONE,
                 null,
-                Layout.FORMAT);
+                Layout.FORMAT,
+                null);
     }
 
     public static Catalog edited(Catalog catalog, Consumer<Edit> change) {

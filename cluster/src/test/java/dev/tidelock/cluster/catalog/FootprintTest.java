@@ -170,6 +170,7 @@ class FootprintTest {
                 List.of(),
                 null,
                 null,
-                Layout.FORMAT);
+                Layout.FORMAT,
+                null);
     }
 }

@@ -22,6 +22,10 @@ public record ShardSlot(int id, String site, String machine, boolean siteDurable
         this(id, site, machine, siteDurable, load, false);
     }
 
+    public ShardSlot withLoad(long other) {
+        return new ShardSlot(id, site, machine, siteDurable, other, remote);
+    }
+
     /** Shards for planning without a cluster: every site that {@code rules} name, with machines to spare. */
     public static List<ShardSlot> madeUp(List<PlacementRule> rules) {
         List<String> named = rules.stream()

@@ -6,6 +6,8 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HeapPlace;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.TableRow;
+import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ final class Table {
     long lateGroups;
 
     private final int face;
+    private final int partition;
 
     /**
      * The clock goes on from the last time that was logged, at the pace of the leader's monotonic one. It counts from a moment by which
@@ -59,6 +62,7 @@ final class Table {
         this.part = part;
         this.queues = queues;
         this.face = store.face().index();
+        this.partition = PartitionNames.indexOf(part.id.connector());
         this.cursor = store.tally().cursor();
         this.stoppedNanos = store.tally().timeNanos();
         this.arrearsNanos = store.arrearsNanos();
@@ -147,10 +151,15 @@ final class Table {
 
     /**
      * A number that no other ticket has. Step ids come again after a cluster has gone back to a backup or an old copy, while
-     * workers still hold their tickets, so the time of day is scattered over it.
+     * workers still hold their tickets, so the time of day is scattered over it. In a partition, its low bits are that one's index.
      */
     long newSerial() {
-        return (part.context.journal.newStepId(false) + part.context.epochMillis() * GOLDEN_RATIO) & Long.MAX_VALUE;
+        long serial = part.context.journal.newStepId(false) + part.context.epochMillis() * GOLDEN_RATIO;
+        // The product carries the low bits, in which two serials differ, into those that are kept.
+        return (partition == PartitionNames.NONE
+                        ? serial
+                        : ((serial * GOLDEN_RATIO) & ~Routing.TICKET_BITS) | partition)
+                & Long.MAX_VALUE;
     }
 
     /** See {@link Effect.Row}. */

@@ -50,6 +50,11 @@ public final class ClosedSession implements Session {
     }
 
     @Override
+    public void putMisrouted(long seq, Value value, long timeoutNanos, Problem problem, String message) {
+        put(seq, value, timeoutNanos);
+    }
+
+    @Override
     public void take(long seq, long timeoutNanos) {
         repeat(Operation.TAKE, seq, null);
     }

@@ -97,7 +97,9 @@ final class Generations {
     /** Ends a session that is not of its name's generation. */
     static void dismiss(PortSession session, long current) {
         if (current > FIRST_GENERATION) {
-            session.fail(Problem.SUPERSEDED, "the client has resumed on another connection");
+            session.fail(
+                    Problem.SUPERSEDED,
+                    "the client has resumed on another connection, or its connector has other partitions now");
         } else if (isPristine(current)) {
             session.fail(Problem.FORGOTTEN, "the port does not know this generation of the client");
         } else {
@@ -147,6 +149,11 @@ final class Generations {
         if (!EphemeralNames.isEphemeral(lane)) {
             begin(lane, -unique(), 0);
         }
+    }
+
+    /** Begins a generation that no session has. A worker's name stays one that is erased once it is gone. */
+    void replace(ClientLane lane) {
+        begin(lane, isEphemeral(lane) ? -(unique() | 1) : unique(), 0);
     }
 
     /** The lane is about to go. */

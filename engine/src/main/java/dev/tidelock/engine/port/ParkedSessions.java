@@ -128,6 +128,14 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void putMisrouted(long seq, Value value, long timeoutNanos, Problem problem, String message) {
+            if (opened == null) {
+                expireAfter(timeoutNanos);
+            }
+            call(value.heapBytes(), session -> session.putMisrouted(seq, value, timeoutNanos, problem, message));
+        }
+
+        @Override
         public void take(long seq, long timeoutNanos) {
             if (opened != null) {
                 opened.take(seq, timeoutNanos);

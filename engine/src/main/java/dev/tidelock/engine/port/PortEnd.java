@@ -418,4 +418,9 @@ public final class PortEnd extends OwnEnd {
         lanes.put(ledger.lane(), new ClientLane(this, ledger));
         nextLane = Math.max(nextLane, ledger.lane() + 1);
     }
+
+    /** See {@link dev.tidelock.engine.Admin#endGenerations}. */
+    public void endGenerations() {
+        lanes().forEach(generations::replace);
+    }
 }

@@ -92,6 +92,9 @@ public final class PortSession implements Session {
     private long pendingDone;
     private long firstConflict = Long.MAX_VALUE;
 
+    /** The first put of a single request that was rejected for its route. Nothing in that request can fill the gap. */
+    private long firstMisrouted = Long.MAX_VALUE;
+
     public PortSession(Context context, @Nullable Caller caller) {
         this.context = context;
         this.caller = caller;
@@ -233,9 +236,29 @@ public final class PortSession implements Session {
                     seq,
                     Problem.TOO_LARGE,
                     "the value has " + value.size() + " bytes; the limit is " + Limits.VALUE_BYTES);
+        } else if (seq > firstMisrouted && isNewPut(seq)) {
+            reject(seq, Problem.TOO_MANY, "it follows seq " + firstMisrouted + ", which was rejected");
         } else {
             request(End.Kind.PUT, seq, value, timeoutNanos);
         }
+    }
+
+    @Override
+    public void putMisrouted(long seq, Value value, long timeoutNanos, Problem problem, String message) {
+        endCatchingUp();
+        if (isNewPut(seq)) {
+            firstMisrouted = hasTicket() ? Math.min(firstMisrouted, seq) : firstMisrouted;
+            reject(seq, problem, message);
+        } else {
+            put(seq, value, timeoutNanos);
+        }
+    }
+
+    private boolean isNewPut(long seq) {
+        return lane != null
+                && lane.end.kind() == End.Kind.PUT
+                && seq >= lane.ledger.nextSeq()
+                && lane.waiting.get(seq) == null;
     }
 
     @Override

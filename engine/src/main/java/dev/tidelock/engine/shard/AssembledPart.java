@@ -225,6 +225,13 @@ final class AssembledPart {
         return Map.copyOf(Maps.transformValues(ports, PortEnd::streams));
     }
 
+    /** One that runs has had this before it began, in a history that the catalog has lost. */
+    void endGenerations() {
+        if (!live.isOpen()) {
+            ports.values().forEach(PortEnd::endGenerations);
+        }
+    }
+
     void checkTokens() {
         ports.values().forEach(PortEnd::checkTokens);
     }

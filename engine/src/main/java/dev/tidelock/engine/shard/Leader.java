@@ -52,7 +52,8 @@ final class Leader implements Engine {
             session.fail(Problem.HALTED, part.whyAsleep());
         } else if (part != null && part.asleep && part.live.isRunning()) {
             session.fail(Problem.TOO_MANY, part.whyAsleep());
-        } else if (end == null) {
+        } else if (end == null
+                || !caller.routesBy(end.region.part.store.part().settings().partitioning())) {
             session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
         } else if (!end.knows(client)) {
             return parts.park(end, client, caller, () -> open(connector, port, client, opening, caller));

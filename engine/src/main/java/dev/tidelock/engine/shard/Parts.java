@@ -508,6 +508,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void endGenerations(long deployment, Runnable saved) {
+        change(deployment, saved, AssembledPart::endGenerations);
+    }
+
+    @Override
     public void remove(long deployment, Runnable saved) {
         arrivals.remove(deployment);
         parked.release(deployment);

@@ -1,5 +1,6 @@
 package dev.tidelock.server.api;
 
+import dev.tidelock.client.proto.Error;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.net.Bugs;
@@ -13,12 +14,16 @@ public final class ApiException extends RuntimeException {
 
     private final Failure failure;
 
+    /** What it says of partitions. */
+    private final Error details;
+
     public ApiException(Failure failure, String message) {
-        this(failure, message, null);
+        this(failure, message, null, Error.getDefaultInstance());
     }
 
-    private ApiException(Failure failure, String message, @Nullable Throwable cause) {
+    private ApiException(Failure failure, String message, @Nullable Throwable cause, Error details) {
         super(message, cause, false, false);
+        this.details = details;
         this.failure = failure;
     }
 
@@ -28,7 +33,7 @@ public final class ApiException extends RuntimeException {
             case ApiException known -> known;
             case CompletionException wrapper when wrapper.getCause() != null -> from(wrapper.getCause());
             case StaleVersionException stale ->
-                new ApiException(Failure.STALE, String.valueOf(stale.getMessage()), stale);
+                new ApiException(Failure.STALE, String.valueOf(stale.getMessage()), stale, Error.getDefaultInstance());
             case ClusterException cluster ->
                 new ApiException(failureOf(cluster.kind()), String.valueOf(cluster.getMessage()));
             default -> {
@@ -40,6 +45,20 @@ public final class ApiException extends RuntimeException {
 
     public Failure failure() {
         return failure;
+    }
+
+    /** The same, with the partitioning or the port that the error names. */
+    public ApiException with(Error error) {
+        Error.Builder kept = Error.newBuilder().setPort(error.getPort());
+        if (error.hasPartitioning()) {
+            kept.setPartitioning(error.getPartitioning());
+        }
+        return new ApiException(failure, getMessage(), getCause(), kept.build());
+    }
+
+    /** As a port's stream says it. */
+    public Error error() {
+        return failure.error(getMessage()).toBuilder().mergeFrom(details).build();
     }
 
     /** The version that an administrative change would have had to name. */

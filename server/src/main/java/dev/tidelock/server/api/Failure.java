@@ -17,6 +17,8 @@ public enum Failure {
     GONE(410, Status.Code.OUT_OF_RANGE, Error.Code.GONE),
     FORGOTTEN(410, Status.Code.OUT_OF_RANGE, Error.Code.FORGOTTEN),
     STALE(412, Status.Code.ABORTED, Error.Code.OTHER_CLUSTER),
+    REPARTITIONED(412, Status.Code.ABORTED, Error.Code.REPARTITIONED),
+    WRONG_PARTITION(421, Status.Code.FAILED_PRECONDITION, Error.Code.WRONG_PARTITION),
     TOO_LARGE(413, Status.Code.INVALID_ARGUMENT, Error.Code.TOO_LARGE),
     CONFLICT(422, Status.Code.FAILED_PRECONDITION, Error.Code.CONFLICT),
     TOO_MANY(429, Status.Code.RESOURCE_EXHAUSTED, Error.Code.TOO_MANY),
@@ -39,7 +41,8 @@ public enum Failure {
                 .filter(failure -> failure.streamCode == error.getCode())
                 .findFirst()
                 .orElse(INTERNAL)
-                .because(error.getMessage());
+                .because(error.getMessage())
+                .with(error);
     }
 
     public ApiException because(String message) {

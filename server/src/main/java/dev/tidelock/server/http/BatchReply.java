@@ -2,6 +2,7 @@ package dev.tidelock.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.base.Strings;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Response;
@@ -18,14 +19,16 @@ final class BatchReply {
     record Entry(
             long seq,
             @JsonUnwrapped @Nullable Outcome outcome,
-            @Nullable String error) {}
+            @Nullable String error,
+            @Nullable String port) {}
 
     private BatchReply() {}
 
     static Reply of(Response response, long firstSeq, int count) {
         Map<Long, Outcome> outcomes = Outcome.of(response);
         var entries = new Entry[count];
-        Arrays.setAll(entries, i -> new Entry(firstSeq + i, outcomes.getOrDefault(firstSeq + i, UNANSWERED), null));
+        Arrays.setAll(
+                entries, i -> new Entry(firstSeq + i, outcomes.getOrDefault(firstSeq + i, UNANSWERED), null, null));
         for (NotCompleted other : response.getNotCompletedList()) {
             if (other.hasRejected()) {
                 entries[(int) (other.getSeq() - firstSeq)] = rejected(other.getSeq(), other.getRejected());
@@ -36,10 +39,12 @@ final class BatchReply {
         return Reply.json(completed ? 200 : MULTI_STATUS, Map.of("outcomes", entries));
     }
 
-    /** Only these two rejections are final. After any other, an earlier try may yet complete. */
+    /** Only these rejections are final. After any other, an earlier try may yet complete. */
     private static Entry rejected(long seq, Error error) {
-        return error.getCode() == Error.Code.GONE || error.getCode() == Error.Code.CONFLICT
-                ? new Entry(seq, null, error.getMessage())
-                : new Entry(seq, Outcome.unknown(error.getMessage()), null);
+        return switch (error.getCode()) {
+            case GONE, CONFLICT, WRONG_PARTITION, BAD_REQUEST ->
+                new Entry(seq, null, error.getMessage(), Strings.emptyToNull(error.getPort()));
+            default -> new Entry(seq, Outcome.unknown(error.getMessage()), null, null);
+        };
     }
 }

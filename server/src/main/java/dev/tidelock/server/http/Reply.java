@@ -37,6 +37,9 @@ sealed interface Reply {
     static Whole error(ApiException e) {
         Map<String, String> fields = new TreeMap<>(Map.of("error", e.getMessage()));
         e.ifVersion().ifPresent(version -> fields.put("ifVersion", version));
+        if (!e.error().getPort().isEmpty()) {
+            fields.put("port", e.error().getPort());
+        }
         return json(e.failure().httpStatus(), fields);
     }
 }

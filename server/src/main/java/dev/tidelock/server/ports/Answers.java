@@ -8,10 +8,12 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Value;
 import dev.tidelock.net.environment.Time;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class Answers implements Caller {
     private static final int SOONER_IN_A_CROWD = 3;
 
     private final Leadership leadership;
+    private final @Nullable Partitioning partitioning;
     private final Metrics.Outcomes outcomes;
     /** What {@code opened} says of the cluster. */
     private final Opened venue;
@@ -66,6 +69,7 @@ final class Answers implements Caller {
 
     Answers(
             Leadership leadership,
+            @Nullable Partitioning partitioning,
             Metrics.Outcomes outcomes,
             Opened venue,
             Consumer<PortResponse> sink,
@@ -74,6 +78,7 @@ final class Answers implements Caller {
         this.crowded = crowded;
         this.congested = congested;
         this.leadership = leadership;
+        this.partitioning = partitioning;
         this.outcomes = outcomes;
         this.venue = venue;
         this.sink = sink;
@@ -100,6 +105,11 @@ final class Answers implements Caller {
     @Override
     public boolean isCongested() {
         return congested.getAsBoolean();
+    }
+
+    @Override
+    public boolean routesBy(@Nullable Partitioning installed) {
+        return Objects.equals(partitioning, installed);
     }
 
     @Override
@@ -173,10 +183,13 @@ final class Answers implements Caller {
     @Override
     public void rejected(long seq, Problem problem, String message) {
         outcomes.rejected().inc();
+        var error = problem == Problem.WRONG_PARTITION
+                ? PartitionRoutes.belongsAt(message)
+                : failure(problem).error(message);
         notCompleted(
                 seq,
-                message,
-                NotCompleted.newBuilder().setRejected(failure(problem).error(message)));
+                error.getMessage() + error.getPort(),
+                NotCompleted.newBuilder().setRejected(error));
     }
 
     @Override
@@ -278,6 +291,8 @@ final class Answers implements Caller {
         return switch (problem) {
             case NO_SUCH_PORT -> Failure.NOT_FOUND;
             case WRONG_DIRECTION -> Failure.WRONG_DIRECTION;
+            case WRONG_PARTITION -> Failure.WRONG_PARTITION;
+            case NO_KEY -> Failure.BAD_REQUEST;
             case GONE -> Failure.GONE;
             case CONFLICT -> Failure.CONFLICT;
             case TOO_LARGE -> Failure.TOO_LARGE;

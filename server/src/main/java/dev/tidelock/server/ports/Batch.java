@@ -1,5 +1,7 @@
 package dev.tidelock.server.ports;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
@@ -15,7 +17,9 @@ import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,9 @@ public final class Batch {
     private final @Nullable Value[] values;
     private final List<NotCompleted> rejected = new ArrayList<>(0);
     private int bytes;
+
+    /** By their place in {@link #values}, the puts that belong in another partition. Null while there is none. */
+    private @Nullable Map<Integer, RouteCheck.Misroute> misroutes;
 
     /**
      * Checks a request. A bad value rejects only its own operation.
@@ -96,6 +103,23 @@ public final class Batch {
 
     Batch withOpen(Open open) {
         return new Batch(request.toBuilder().setOpen(open).build(), this);
+    }
+
+    /** Only the shard knows which of those that fail are repeats, so they still go there. */
+    void checkRoutes(RouteCheck check) {
+        for (int index = 0; index < values.length; index++) {
+            Value value = values[index];
+            RouteCheck.Misroute misroute = value == null ? null : check.judge(value);
+            if (misroute != null) {
+                misroutes = misroutes == null ? new HashMap<>() : misroutes;
+                misroutes.put(index, misroute);
+            }
+        }
+    }
+
+    @Nullable
+    Value firstValue() {
+        return values.length == 0 ? null : values[0];
     }
 
     public Request request() {
@@ -188,18 +212,31 @@ public final class Batch {
         }
     }
 
-    /** Passes on each stretch of the run between rejected values. */
+    /** Passes on each stretch of the run between rejected or misrouted values. */
     private void putAccepted(Session session, Puts run, int start, long timeoutNanos) {
         int end = start + run.getValuesCount();
         for (int from = start, to = start; from < end; from = ++to) {
-            while (to < end && values[to] != null) {
+            while (to < end && values[to] != null && misrouteAt(to) == null) {
                 to++;
             }
             session.putAll(
                     run.getFirstSeq() + from - start,
                     Arrays.asList(Arrays.copyOfRange(values, from, to)),
                     timeoutNanos);
+            RouteCheck.Misroute misroute = to < end ? misrouteAt(to) : null;
+            if (misroute != null) {
+                session.putMisrouted(
+                        run.getFirstSeq() + to - start,
+                        requireNonNull(values[to]),
+                        timeoutNanos,
+                        misroute.problem(),
+                        misroute.message());
+            }
         }
+    }
+
+    private RouteCheck.@Nullable Misroute misrouteAt(int index) {
+        return misroutes == null ? null : misroutes.get(index);
     }
 
     private static void tellWait(Session session, long seq, int waitedMillis) {

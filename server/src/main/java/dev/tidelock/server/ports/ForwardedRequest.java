@@ -193,7 +193,10 @@ final class ForwardedRequest {
             stale(Failure.exception(response.getError()));
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());
-            boolean unserved = error.failure() == Failure.NOT_FOUND || error.failure() == Failure.WRONG_DIRECTION;
+            boolean unserved = error.failure() == Failure.NOT_FOUND
+                    || error.failure() == Failure.WRONG_DIRECTION
+                    || error.failure() == Failure.REPARTITIONED
+                    || error.error().hasPartitioning();
             if (unserved && route.isClosed()) {
                 // Its kept outcomes are final, and have none for an earlier try.
                 mayHaveHappened &= !leaderRequest.hasOperation();
@@ -251,11 +254,21 @@ final class ForwardedRequest {
     }
 
     private void failed(ApiException error) {
+        if (error.error().hasPartitioning()) {
+            result.completeExceptionally(
+                    mayHaveHappened
+                            ? Failure.UNAVAILABLE.because(error.getMessage())
+                            : PartitionRoutes.forPut(
+                                    error,
+                                    leaderRequest.client(),
+                                    leaderRequest.batch().firstValue()));
+            return;
+        }
         switch (error.failure()) {
             case UNAVAILABLE -> retry(error.getMessage());
             case SUPERSEDED -> result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
             // These say that nothing was done, which an earlier try may have made untrue.
-            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN, GONE, STALE ->
+            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN, GONE, STALE, REPARTITIONED ->
                 result.completeExceptionally(mayHaveHappened ? Failure.UNAVAILABLE.because(error.getMessage()) : error);
             default -> result.completeExceptionally(error);
         }

@@ -16,6 +16,7 @@ import dev.tidelock.server.metrics.Metrics;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -34,12 +35,14 @@ public final class Ports {
 
     private final Venue member;
     private final Directory directory;
+    private final PartitionRoutes partitions;
     private final Metrics metrics;
     private final LeaderWatch leaderWatch;
 
     public Ports(Venue member, Metrics metrics) {
         this.member = member;
         this.directory = member.directory();
+        partitions = new PartitionRoutes(directory);
         this.metrics = metrics;
         leaderWatch = new LeaderWatch(this::leader, directory::news);
     }
@@ -68,7 +71,7 @@ public final class Ports {
     private CompletableFuture<Route> locateAfresh(PortClient client) {
         return directory
                 .refresh()
-                .thenCompose(answered -> answered && running(client) == null
+                .thenCompose(answered -> answered && running(client) == null && partitions.directions(client) == null
                         ? directory.confirm()
                         : CompletableFuture.completedFuture(answered))
                 .thenApply(caughtUp -> {
@@ -76,15 +79,24 @@ public final class Ports {
                     if (route != null) {
                         return permitted(client, route);
                     }
+                    // If these are out of date, the partition says so.
+                    ApiException directions = partitions.directions(client);
+                    if (directions != null) {
+                        throw directions;
+                    }
                     if (!caughtUp) {
                         throw Failure.UNAVAILABLE.because("this server does not know the port '" + client.address()
                                 + "', and cannot reach the catalog");
                     }
+                    Route open = directory.port(client.connector(), client.port());
+                    if (open != null && PartitionRoutes.isOutdated(client, open)) {
+                        throw missing(client);
+                    }
                     // A repeat still gets its outcome. A client that resumes has none to make.
-                    Route closed = client.resume() ? null : closed(client);
+                    Route closed = client.resume() || PartitionRoutes.begins(client) ? null : closed(client);
                     Route found = closed == null ? directory.port(client.connector(), client.port()) : closed;
                     if (found == null) {
-                        throw client.resume() && closed(client) != null
+                        throw client.resume() && closed(client) != null && partitions.insteadOfMissing(client) == null
                                 ? Failure.NOT_FOUND.because(
                                         describeMissing(client)
                                                 + ". What clients left at that port is kept, and is there again once it is deployed")
@@ -96,7 +108,12 @@ public final class Ports {
 
     private @Nullable Route running(PortClient client) {
         Route route = directory.port(client.connector(), client.port());
-        return route != null && client.fits(route) && !client.mistakes(route) ? route : null;
+        return route != null
+                        && client.fits(route)
+                        && !client.mistakes(route)
+                        && !PartitionRoutes.isOutdated(client, route)
+                ? route
+                : null;
     }
 
     private @Nullable Route closed(PortClient client) {
@@ -116,7 +133,8 @@ public final class Ports {
     ApiException missing(PortClient client) {
         return Handshake.isOfOtherCluster(client.open(), clusterId())
                 ? Handshake.otherCluster()
-                : Failure.NOT_FOUND.because(describeMissing(client));
+                : Objects.requireNonNullElseGet(
+                        partitions.insteadOfMissing(client), () -> Failure.NOT_FOUND.because(describeMissing(client)));
     }
 
     /**

@@ -35,6 +35,7 @@ public final class ShardSession {
     private final PortClient client;
     private final PortName port;
     private final Route route;
+    private final @Nullable RouteCheck routeCheck;
     private final int shard;
     private final Leadership leadership;
     private final Executor thread;
@@ -63,12 +64,14 @@ public final class ShardSession {
         this.client = client;
         this.port = new PortName(client.connector(), client.port());
         this.route = route;
+        this.routeCheck = RouteCheck.of(client, route);
         this.shard = route.shard();
         this.leadership = leadership;
         this.thread = thread;
         this.listener = listener;
         answers = new Answers(
                 leadership,
+                route.partitioning(),
                 ports.metrics().of(route.operation()),
                 Opened.newBuilder()
                         .setCluster(ports.clusterId())
@@ -183,6 +186,9 @@ public final class ShardSession {
 
     private void submit(Batch batch, long forwardedNanos, boolean again, Consumer<Session> work) {
         long arrivedNanos = Time.nanos();
+        if (routeCheck != null) {
+            batch.checkRoutes(routeCheck);
+        }
         long sentNanos = Time.loopNanos() - forwardedNanos;
         leadership.submit(port, batch.bytes(), _ -> {
             if (session != null && !answers.hasFailed()) {
@@ -309,8 +315,6 @@ public final class ShardSession {
                 ? Response.newBuilder()
                         .setRedirect(Redirect.getDefaultInstance())
                         .build()
-                : Response.newBuilder()
-                        .setError(cause.failure().error(cause.getMessage()))
-                        .build();
+                : Response.newBuilder().setError(cause.error()).build();
     }
 }

@@ -1,8 +1,10 @@
 package dev.tidelock.server.security;
 
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Wildcard;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the holder of a token may do. In every pattern {@code *} is a wildcard and all else is literal.
@@ -34,7 +36,8 @@ public record Grants(
     }
 
     public boolean allows(Operation operation, String port) {
-        return anyMatches(operation == Operation.PUT ? put : take, port);
+        List<String> patterns = operation == Operation.PUT ? put : take;
+        return anyMatches(patterns, port) || anyMatches(patterns, PartitionNames.wholeOf(port));
     }
 
     public boolean allowsEither(String port) {
@@ -53,9 +56,10 @@ public record Grants(
         return admin.contains("*");
     }
 
-    /** Whether a pattern covers every port that the connector could have, or names the connector. */
+    /** Whether a pattern covers every port that the connector could have, or names the connector. A name covers its partitions. */
     private static boolean covers(List<String> patterns, String connector) {
-        return anyMatches(patterns, connector + "/*") || anyMatches(patterns, connector);
+        return Stream.of(connector, PartitionNames.wholeOf(connector))
+                .anyMatch(name -> anyMatches(patterns, name + "/*") || anyMatches(patterns, name));
     }
 
     private static boolean anyMatches(List<String> patterns, String name) {

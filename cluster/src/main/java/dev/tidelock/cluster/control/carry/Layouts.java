@@ -69,7 +69,8 @@ public final class Layouts {
                 buffers(plan, ends),
                 Lineage.NONE,
                 null,
-                Layout.FORMAT);
+                Layout.FORMAT,
+                plan.settings().partitioning());
     }
 
     static Map<EndName, Layout.Place> ends(Plan plan) {

@@ -1,6 +1,8 @@
 package dev.tidelock.cluster.control.deploy;
 
-import com.google.common.util.concurrent.Striped;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Port;
@@ -12,13 +14,12 @@ import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.ForgottenNames;
 import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Inheritance;
-import dev.tidelock.cluster.control.carry.Layouts;
+import dev.tidelock.cluster.control.deploy.Recipe.Placed;
 import dev.tidelock.cluster.control.place.Geography;
 import dev.tidelock.cluster.control.rollout.Refusals;
 import dev.tidelock.cluster.control.rollout.Rollout;
@@ -27,18 +28,14 @@ import dev.tidelock.cluster.control.term.Attempt;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.PlanException;
-import dev.tidelock.compiler.place.Planner;
-import dev.tidelock.model.Connector;
-import dev.tidelock.model.PlacementRule;
-import dev.tidelock.model.Settings;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,25 +46,12 @@ import org.slf4j.LoggerFactory;
 public final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
 
-    /** @param upkeep whether the connector and its rules are those that run */
-    private record Recipe(
-            String name,
-            Connector connector,
-            List<PlacementRule> rules,
-            Settings settings,
-            String digest,
-            Set<String> remoteSites,
-            Intent intent,
-            List<Integer> preferredShards,
-            boolean upkeep) {}
-
-    private record Placed(Definition definition, Layout layout) {}
-
     private final CatalogWriter writer;
     private final Roster roster;
     private final Geography geography;
     private final Rollouts rollouts;
-    private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
+    private final LoadingCache<String, Lock> locks =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new ReentrantLock()));
 
     public Deployer(CatalogWriter writer, Roster roster, Geography geography, Rollouts rollouts) {
         this.writer = writer;
@@ -79,7 +63,7 @@ public final class Deployer {
     /** Goes on with whatever an earlier leader left unfinished. */
     public void resume() {
         writer.committed().deployments().unfinished().filter(Rollout::isNeeded).forEach(deployment -> {
-            Lock lock = locks.get(deployment.name());
+            Lock lock = locks.getUnchecked(deployment.name());
             if (lock.tryLock()) {
                 try {
                     rollouts.resume(deployment.name());
@@ -90,38 +74,38 @@ public final class Deployer {
         });
     }
 
-    public Deploy.Reply deploy(Deploy request, String digest, Attempt attempt) {
+    Deploy.Reply deploy(Deploy request, String digest, Attempt attempt) {
         return whenSettled(request.name(), () -> deploySettled(request, digest, attempt));
     }
 
-    /** Answers a deploy that would change nothing: the same again, or a change that is not confirmed. Empty for any other. */
-    public Optional<Deploy.Reply> compare(Deploy request, String digest) {
-        return whenSettled(request.name(), () -> {
-            Deployment running = writer.committed().deployed(request.name());
-            if (running != null && isSame(running.layout(), digest)) {
-                // Its caller now counts on this connector, so an earlier call that is still on its way must not act.
-                writer.update(edit -> {
-                    edit.setVersion(Subject.connector(request.name()), Long.toString(edit.version()));
-                    if (running.state() instanceof State.Running state && state.mismatch() != null) {
-                        edit.put(running.in(new State.Running(running.layout())));
-                    }
-                });
-            } else if (running == null || request.confirm()) {
-                return Optional.empty();
-            }
-            return Optional.of(deploySettled(request, digest, Attempt.QUESTION));
+    /** See {@link PartitionDeploys#compare}. */
+    Optional<Deploy.Reply> compareSettled(Deploy request, String digest) {
+        Deployment running = writer.committed().deployed(request.name());
+        if (running != null && isSame(running.layout(), digest)) {
+            reaffirm(request.name(), List.of(running));
+        } else if (running == null || request.confirm()) {
+            return Optional.empty();
+        }
+        return Optional.of(deploySettled(request, digest, Attempt.QUESTION));
+    }
+
+    /** A caller now counts on these as they run, so an earlier call that is still on its way must not act. */
+    void reaffirm(String name, List<Deployment> running) {
+        writer.update(edit -> {
+            edit.setVersion(Subject.connector(name), Long.toString(edit.version()));
+            running.stream()
+                    .filter(row -> row.state() instanceof State.Running state && state.mismatch() != null)
+                    .forEach(row -> edit.put(row.in(new State.Running(row.layout()))));
         });
     }
 
-    private Deploy.Reply deploySettled(Deploy request, String digest, Attempt attempt) {
+    Deploy.Reply deploySettled(Deploy request, String digest, Attempt attempt) {
         String name = request.name();
         Deployment running = writer.committed().deployed(name);
         if (running != null && isSame(running.layout(), digest)) {
             Optional<List<String>> made = attempt.earlierWork();
             return reply(request, running.layout(), made.isPresent(), true, made.orElse(List.of()));
         }
-        // Only rules can cut a region, and so give its other nodes a choice of sites.
-        Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
         List<Found> stocks = running == null ? null : glance(request, running.layout());
         // A backlog is not copied merely to even out the shards.
         List<Integer> withBacklogs = Stream.ofNullable(stocks)
@@ -129,16 +113,16 @@ public final class Deployer {
                 .filter(found -> found.stock().diskBytes() > 0)
                 .map(Found::shard)
                 .toList();
-        var recipe = new Recipe(
-                name,
-                request.connector(),
-                request.placement(),
-                request.settings(),
-                digest,
-                remoteSites,
-                running == null ? Intent.Flagged.NONE : new Intent.Flagged(request.keep(), request.drop()),
-                withBacklogs,
-                false);
+        // Nor does a partition leave the place that keeps it apart from the others.
+        Recipe recipe = running == null
+                ? recipe(request, digest, Intent.Flagged.NONE, List.of())
+                : recipe(
+                        request,
+                        digest,
+                        new Intent.Flagged(request.keep(), request.drop()),
+                        running.layout().partitioning() == null
+                                ? withBacklogs
+                                : running.layout().shards());
         List<String> difference = new ArrayList<>();
         if (running != null) {
             Placed unsaved = place(new Edit(writer.committed()), recipe);
@@ -166,8 +150,23 @@ public final class Deployer {
         return reply(request, layout, true, true, decided);
     }
 
+    Recipe recipe(Deploy request, String digest, Intent intent, List<Integer> preferredShards) {
+        // Only rules can cut a region, and so give its other nodes a choice of sites.
+        Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
+        return new Recipe(
+                request.name(),
+                request.connector(),
+                request.placement(),
+                request.settings(),
+                digest,
+                remoteSites,
+                intent,
+                preferredShards,
+                false);
+    }
+
     /** A deploy puts back a definition that was lost. */
-    private boolean isSame(Layout running, String digest) {
+    boolean isSame(Layout running, String digest) {
         return running.digest().equals(digest) && writer.hasDefinition(running.id());
     }
 
@@ -223,14 +222,19 @@ public final class Deployer {
     }
 
     public <T> T whenSettled(String name, Supplier<T> work) {
-        Lock lock = locks.get(name);
-        lock.lock();
+        return whenSettled(List.of(name), work);
+    }
+
+    <T> T whenSettled(Collection<String> names, Supplier<T> work) {
+        List<Lock> held = names.stream().sorted().map(locks::getUnchecked).toList();
+        held.forEach(Lock::lock);
         try {
             writer.confirm();
-            rollouts.settle(name);
+            names.forEach(rollouts::resume);
+            names.forEach(rollouts::settle);
             return work.get();
         } finally {
-            lock.unlock();
+            held.forEach(Lock::unlock);
         }
     }
 
@@ -239,36 +243,8 @@ public final class Deployer {
         return place(edit, recipe, running == null ? null : running.layout());
     }
 
-    /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
     private Placed place(Edit edit, Recipe recipe, @Nullable Layout running) {
-        if (RestoreMark.isUnfinished(edit.base())) {
-            throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.UNFINISHED);
-        }
-        Slots slots =
-                new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites(), recipe.upkeep());
-        slots.prefer(recipe.preferredShards());
-        Integer home = running == null ? null : slots.keep(running);
-        boolean deadLetters =
-                running != null && running.buffers().stream().anyMatch(Layout.BufferPlace::holdsDeadLetters);
-        Plan plan;
-        try {
-            plan = Planner.plan(
-                    recipe.name(), edit.version(), recipe.connector(), slots.rules, slots.all(), home, deadLetters);
-        } catch (PlanException e) {
-            throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
-        }
-        slots.makeUsed(plan, edit);
-        Definition definition =
-                new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()), recipe.intent());
-        edit.put(edit.version(), definition);
-        String keptAt = Optional.ofNullable(running)
-                .map(Layout::keptAt)
-                .filter(server -> edit.base().members().stream()
-                        .anyMatch(member -> member.server().id().equals(server)))
-                .orElse(null);
-        return new Placed(
-                definition,
-                Layouts.of(edit.version(), recipe.digest(), definition).withKeptAt(keptAt));
+        return recipe.place(edit, edit.version(), recipe.slots(edit, roster), running);
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */
@@ -301,8 +277,7 @@ public final class Deployer {
         return lines;
     }
 
-    private Deploy.Reply reply(
-            Deploy request, Layout layout, boolean changed, boolean applied, List<String> difference) {
+    Deploy.Reply reply(Deploy request, Layout layout, boolean changed, boolean applied, List<String> difference) {
         List<Port> ports = request.connector().ports().stream()
                 .map(port -> Port.of(port.name(), port.operation()))
                 .toList();
@@ -316,6 +291,7 @@ public final class Deployer {
                 size.channels(),
                 size.regions(),
                 size.fragments(),
-                Subject.connector(request.name()).versionIn(writer.committed()));
+                Subject.connector(request.name()).versionIn(writer.committed()),
+                request.partitions() == null ? null : request.partitions().count());
     }
 }

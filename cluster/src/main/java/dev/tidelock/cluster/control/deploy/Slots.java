@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that one deployment may use. Those with all copies at one site are made only if the plan takes them. */
 public final class Slots {
+    /** What another partition of the connector weighs, which is more than any load. */
+    private static final long SIBLING_LOAD = 1L << 32;
+
     /** The rules to plan by. */
     final List<PlacementRule> rules;
 
@@ -106,9 +109,22 @@ public final class Slots {
 
     /** Has these shards chosen wherever the rules allow them. */
     void prefer(Collection<Integer> shards) {
-        offered.replaceAll(slot -> shards.contains(slot.id())
-                ? new ShardSlot(slot.id(), slot.site(), slot.machine(), slot.siteDurable(), -1, slot.remote())
-                : slot);
+        offered.replaceAll(slot -> shards.contains(slot.id()) ? slot.withLoad(-1) : slot);
+    }
+
+    /** Keeps a partition off the machines of that one, as far as machines last. */
+    void avoid(Layout sibling) {
+        for (Layout.PartPlace part : sibling.parts()) {
+            String machine = offered.stream()
+                    .filter(slot -> slot.id() == part.shard())
+                    .map(ShardSlot::machine)
+                    .findAny()
+                    .orElse(null);
+            // Of several shards on one machine, the one that has it counts for a little more.
+            offered.replaceAll(slot -> slot.machine().equals(machine)
+                    ? slot.withLoad(slot.load() + SIBLING_LOAD + (slot.id() == part.shard() ? SIBLING_LOAD >> 11 : 0))
+                    : slot);
+        }
     }
 
     void makeUsed(Plan plan, Edit edit) {
@@ -117,7 +133,7 @@ public final class Slots {
         }
         CopyPlacer placer = new CopyPlacer(catalog, roster);
         plan.parts().forEach(part -> {
-            Server home = unmade.get(part.shard());
+            Server home = unmade.remove(part.shard());
             if (home != null) {
                 edit.put(requireWhole(placer.create(part.shard(), home, true)));
             }

@@ -4,32 +4,43 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Forcing;
 import dev.tidelock.cluster.catalog.ForgottenNames;
 import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.catalog.Undeploying;
 import dev.tidelock.cluster.control.carry.Found;
+import dev.tidelock.cluster.control.rollout.JointStop;
 import dev.tidelock.cluster.control.rollout.Removal;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
+import dev.tidelock.cluster.rpc.Calls;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers `undeploy` at the catalog's leader. */
-public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollouts) {
+public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollouts, Partitions partitions) {
     private static final Logger LOG = LoggerFactory.getLogger(Undeploys.class);
 
     /** It need not wait for earlier calls, since it ends what they wait for. */
     public void abandonIfForced(Undeploy request) {
         if (request.force()) {
-            rollouts.giveUp(request);
+            partitions.calls().all(partitions.known(request.name()), name -> {
+                rollouts.giveUp(new Undeploy(name, true, request.forget()));
+                return true;
+            });
         }
     }
 
     public Undeploy.Reply undeploy(Undeploy request, String callId) {
         String name = request.name();
         abandonIfForced(request);
+        if (partitions.concerns(name)) {
+            return deployer.whenSettled(
+                    List.of(name),
+                    () -> deployer.whenSettled(partitions.known(name), () -> undeployAll(request, callId)));
+        }
         return deployer.whenSettled(name, () -> {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
@@ -39,11 +50,68 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
                 Removal.requireDone(name, rollouts.glance(name, known.layout()));
             }
             long dropped = request.force() ? tellDropped(name, callId) : 0;
-            if (request.forget() && !row(name).keepsNothing()) {
+            if (request.forget() && !keepsNothing(name)) {
                 forget(name);
             }
             return new Undeploy.Reply(name, dropped);
         });
+    }
+
+    /** It holds the locks of all partitions, and its helpers take none. */
+    private Undeploy.Reply undeployAll(Undeploy request, String callId) {
+        Calls calls = partitions.calls();
+        List<Deployment> family = writer.committed().deployments().family(request.name());
+        List<String> names = family.stream().map(Deployment::name).toList();
+        List<Deployment> running =
+                family.stream().filter(row -> !row.isStopped()).toList();
+        if (request.force()) {
+            // One that cannot be stopped should refuse the call before any other has been.
+            calls.all(running, row -> rollouts.glance(row.name(), row.layout()));
+            calls.all(running, row -> {
+                stop(new Undeploy(row.name(), true, request.forget()));
+                return true;
+            });
+        } else {
+            if (request.forget()) {
+                calls.all(
+                        family.stream()
+                                .filter(row -> row.isStopped() && !row.keepsNothing())
+                                .toList(),
+                        row -> {
+                            Removal.requireDone(row.name(), rollouts.glance(row.name(), row.layout()));
+                            return true;
+                        });
+            }
+            stopTogether(running, request.forget());
+        }
+        // The counts are told only once all have stopped, so that a call which fails halfway hides none.
+        List<Long> dropped = calls.all(names, name -> request.force() ? tellDropped(name, callId) : 0L);
+        calls.all(names, name -> {
+            if (request.forget() && !keepsNothing(name)) {
+                forget(name);
+            }
+            return true;
+        });
+        return new Undeploy.Reply(
+                request.name(), dropped.stream().mapToLong(Long::longValue).sum());
+    }
+
+    private void stopTogether(List<Deployment> running, boolean toForget) {
+        if (running.isEmpty()) {
+            return;
+        }
+        rollouts.jointStop().stop(running, new JointStop.Plan() {
+            @Override
+            public void require(Deployment row, List<Found> stocks) {
+                Removal.requireStoppable(row.name(), new Undeploying.Stopping(row.layout(), toForget), stocks);
+            }
+
+            @Override
+            public void decide(Edit edit, List<Deployment> closed) {
+                closed.forEach(edit::put);
+            }
+        });
+        rollouts.finishAll(running.stream().map(Deployment::name).toList());
     }
 
     private void stop(Undeploy request) {
@@ -73,6 +141,10 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
 
     /** The count is news to the first call that is answered after the loss, and to its repeats. Others dropped nothing. */
     private long tellDropped(String name, String callId) {
+        // The row of one partition may be pruned while the others stop.
+        if (writer.committed().deployments().get(name) == null) {
+            return 0;
+        }
         State.Stopped stopped = stopped(name);
         if (stopped.toldTo() != null) {
             return stopped.toldTo().equals(callId) ? stopped.dropped() : 0;
@@ -84,11 +156,13 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
         return stopped.dropped();
     }
 
-    private Deployment row(String name) {
-        return requireNonNull(writer.committed().deployments().get(name));
+    private boolean keepsNothing(String name) {
+        Deployment row = writer.committed().deployments().get(name);
+        return row == null || row.keepsNothing();
     }
 
     private State.Stopped stopped(String name) {
-        return (State.Stopped) row(name).state();
+        return (State.Stopped)
+                requireNonNull(writer.committed().deployments().get(name)).state();
     }
 }

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Definitions;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Digests;
 import dev.tidelock.cluster.catalog.Layout;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 /** A backup's catalog, with its sites under their new names. {@link Restores} and {@link RestorePlan} read it. */
 final class BackupCatalog {
     private final CatalogMachine.Entry whole;
+    private final Definitions definitions;
     private final Map<String, String> newSites;
 
     BackupCatalog(ByteString snapshot, Map<String, String> newSites) {
@@ -33,6 +35,7 @@ final class BackupCatalog {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "the backup's catalog cannot be read: " + e.getMessage());
         }
+        definitions = Definitions.of(whole);
         this.newSites = newSites;
     }
 
@@ -46,11 +49,11 @@ final class BackupCatalog {
     }
 
     Set<Long> definedLayouts() {
-        return whole.definitions().keySet();
+        return definitions.layouts();
     }
 
     Definition definition(long layout) {
-        Definition old = Codec.unpack(requireNonNull(whole.definitions().get(layout)), Definition.class);
+        Definition old = requireNonNull(definitions.get(layout));
         List<PlacementRule> rules = old.placement().stream()
                 .map(rule -> rule.site() == null
                         ? rule
@@ -78,7 +81,7 @@ final class BackupCatalog {
         Set<Integer> pinned = new HashSet<>();
         for (Deployment row : catalog().deployments().stream().toList()) {
             Set<String> sites = row.layouts().stream()
-                    .filter(layout -> definedLayouts().contains(layout.id()))
+                    .filter(layout -> definitions.has(layout.id()))
                     .flatMap(layout -> definition(layout.id()).placement().stream())
                     .flatMap(rule -> Stream.ofNullable(rule.site()))
                     .collect(Collectors.toSet());
@@ -100,7 +103,7 @@ final class BackupCatalog {
     /** The server at which an operator kept it was one of the old cluster. */
     private Layout restored(Layout layout) {
         Layout released = layout.withKeptAt(null);
-        if (newSites.isEmpty() || !definedLayouts().contains(layout.id())) {
+        if (newSites.isEmpty() || !definitions.has(layout.id())) {
             return released;
         }
         Definition definition = definition(layout.id());

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Definitions;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
@@ -17,7 +18,6 @@ import dev.tidelock.cluster.control.term.Attempt;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
-import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -30,10 +30,8 @@ import dev.tidelock.net.Levels;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Mutex;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -248,14 +246,12 @@ public final class Restores {
     private void saveDefinitions(BackupCatalog backup) {
         Iterator<Long> layouts = backup.definedLayouts().iterator();
         while (layouts.hasNext()) {
-            Map<Long, ByteString> packed = new HashMap<>();
+            var packed = new Definitions();
             for (long bytes = 0; layouts.hasNext() && bytes < Restore.PIECE_BYTES; ) {
                 long layout = layouts.next();
-                ByteString definition = Codec.pack(backup.definition(layout));
-                packed.put(layout, definition);
-                bytes += definition.size();
+                bytes += packed.put(layout, backup.definition(layout));
             }
-            writer.update(edit -> packed.forEach(edit::putPacked));
+            writer.update(edit -> edit.put(packed));
         }
     }
 

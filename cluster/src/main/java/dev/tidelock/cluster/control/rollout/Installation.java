@@ -56,6 +56,9 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
             return new Abandoning(layout, earlier, Refusal.of(e));
         }
         orders.install(layout, definition, Portion.ALL, source, consignments);
+        if (state.repartitioned() && !ports.isEmpty()) {
+            orders.give(layout, Orders.END_GENERATIONS);
+        }
         return new Starting(layout.withClosedPorts(consignments.closedPorts()), earlier, Fetch.BEGUN);
     }
 

@@ -42,7 +42,7 @@ public final class Refusals {
         return new ClusterException(ClusterException.Kind.REFUSED, "its definition was lost with the catalog");
     }
 
-    static ClusterException of(String problem, List<String> causes, String advice) {
+    public static ClusterException of(String problem, List<String> causes, String advice) {
         return new ClusterException(ClusterException.Kind.REFUSED, problem + " (" + some(causes) + "); " + advice);
     }
 

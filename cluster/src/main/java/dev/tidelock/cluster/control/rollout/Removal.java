@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control.rollout;
 
+import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.State;
@@ -20,6 +21,12 @@ public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) 
         Layout layout = state.layout();
         return switch (state) {
             case Stopping stopping -> standstill.orResume(layout, () -> stop(stopping));
+            case Undeploying.Pausing _ -> row.in(new State.Resuming(layout, null));
+            case Undeploying.Yielding yielding -> {
+                orders.give(layout, Orders.RETIRE);
+                yield row.in(new Deploying.Installing(
+                        yielding.next(), State.Stopped.after(layout, 0).layout(), true));
+            }
             case Clearing clearing -> {
                 orders.give(layout, Orders.RETIRE);
                 yield row.in(State.Stopped.after(layout, clearing.dropped()));
@@ -32,8 +39,12 @@ public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) 
     }
 
     private Deployment stop(Stopping state) {
-        Layout layout = state.layout();
-        requireStoppable(row.name(), state, standstill.reach(layout, ", which `undeploy --force` would end"));
+        requireStoppable(row.name(), state, standstill.reach(state.layout(), ", which `undeploy --force` would end"));
+        return close(state.layout());
+    }
+
+    /** Closes the ports of a connector that stands still and holds nothing. The row is that of its {@link Clearing}. */
+    Deployment close(Layout layout) {
         List<Found> left = orders.freeze(layout, layout.shards(), null);
         return row.endedBy(
                 new Clearing(layout.withClosedPorts(Layouts.closedPorts(left)), 0), orders.countSteps(layout));
@@ -41,14 +52,18 @@ public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) 
 
     /** All the conditions of an undeploy without force. */
     public static void requireStoppable(String name, Stopping stopping, List<Found> stocks) {
-        List<String> full = Inheritance.undelivered(Found.stocks(stocks), stopping.layout()).stream()
+        requireEmpty(name, stopping.layout(), stocks, "take them first, or drop them with --force");
+        if (stopping.toForget()) {
+            requireDone(name, stocks);
+        }
+    }
+
+    public static void requireEmpty(String name, Layout layout, List<Found> stocks, String advice) {
+        List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout).stream()
                 .map(Difference::holds)
                 .toList();
         if (!full.isEmpty()) {
-            throw Refusals.of(name + " has undelivered items", full, "take them first, or drop them with --force");
-        }
-        if (stopping.toForget()) {
-            requireDone(name, stocks);
+            throw Refusals.of(name + " has undelivered items", full, advice);
         }
     }
 

@@ -106,6 +106,15 @@ public final class Rollouts {
         return await(name, true);
     }
 
+    /** As {@link #finish} for each, side by side. It throws the first failure once all have ended. */
+    public void finishAll(List<String> names) {
+        calls.all(names, this::finish);
+    }
+
+    public JointStop jointStop() {
+        return new JointStop(writer, calls, leaders, this);
+    }
+
     private Optional<Heirs> await(String name, boolean mayBeFetching) {
         resume(name);
         Running running = latest.get(name);

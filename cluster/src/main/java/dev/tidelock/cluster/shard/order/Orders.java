@@ -134,6 +134,8 @@ public final class Orders {
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
 
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
+    public static final Method<Target, Boolean> END_GENERATIONS =
+            new Method<>("end-generations", Target.class, Boolean.class);
     public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
     public static final Method<Conclusion, Exports.Stocks> REMAINS =
             new Method<>("remains", Conclusion.class, Exports.Stocks.class);
@@ -177,6 +179,10 @@ public final class Orders {
         calls.serve(
                 RETIRE,
                 target -> obey(target, (admin, done) -> admin.retire(target.deployment(), () -> done.complete(true))));
+        calls.serve(
+                END_GENERATIONS,
+                target -> obey(
+                        target, (admin, done) -> admin.endGenerations(target.deployment(), () -> done.complete(true))));
         calls.serve(
                 DECISIONS,
                 target -> obey(

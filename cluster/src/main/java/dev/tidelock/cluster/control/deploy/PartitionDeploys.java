@@ -1,0 +1,372 @@
+package dev.tidelock.cluster.control.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deploying;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.ForgottenNames;
+import dev.tidelock.cluster.catalog.Intent;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Undeploying;
+import dev.tidelock.cluster.control.carry.Difference;
+import dev.tidelock.cluster.control.carry.Found;
+import dev.tidelock.cluster.control.rollout.JointStop;
+import dev.tidelock.cluster.control.rollout.Refusals;
+import dev.tidelock.cluster.control.rollout.Removal;
+import dev.tidelock.cluster.control.rollout.Rollouts;
+import dev.tidelock.cluster.control.term.Attempt;
+import dev.tidelock.cluster.control.term.CatalogWriter;
+import dev.tidelock.cluster.control.term.Roster;
+import dev.tidelock.compiler.Separability;
+import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.model.Partitioning;
+import dev.tidelock.model.Settings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers `deploy` at the catalog's leader and leaves to {@link Deployer} a name that has had no partitions and gets none. Each partition is an
+ * ordinary connector, and nothing but their rows says that they belong together.
+ *
+ * <p>All that run have one {@link Partitioning#epoch}. A deploy that divides the keys alike adds those that are missing, in one
+ * edit, and changes the others a few at a time. Any other stops them all, and installs the new ones in the edit that decides that.
+ */
+public final class PartitionDeploys {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionDeploys.class);
+    private static final int MOST_LINES = 100;
+
+    private final CatalogWriter writer;
+    private final Roster roster;
+    private final Deployer deployer;
+    private final Rollouts rollouts;
+    private final Partitions partitions;
+
+    public PartitionDeploys(
+            CatalogWriter writer, Roster roster, Deployer deployer, Rollouts rollouts, Partitions partitions) {
+        this.writer = writer;
+        this.roster = roster;
+        this.deployer = deployer;
+        this.rollouts = rollouts;
+        this.partitions = partitions;
+    }
+
+    public Deploy.Reply deploy(Deploy request, String digest, Attempt attempt) {
+        return answer(request, digest, attempt).orElseThrow();
+    }
+
+    /** Answers a deploy that would change nothing: the same again, or a change that is not confirmed. Empty for any other. */
+    public Optional<Deploy.Reply> compare(Deploy request, String digest) {
+        return answer(request, digest, Attempt.QUESTION);
+    }
+
+    private Optional<Deploy.Reply> answer(Deploy request, String digest, Attempt attempt) {
+        String whole = PartitionNames.wholeOf(request.name());
+        // A question takes no turn with the calls that act, so this lock keeps it from seeing one of them half done.
+        return deployer.whenSettled(whole, () -> {
+            if (request.partitions() == null && whole.equals(request.name()) && !partitions.concerns(whole)) {
+                return attempt == Attempt.QUESTION
+                        ? deployer.compareSettled(request, digest)
+                        : Optional.of(deployer.deploySettled(request, digest, attempt));
+            }
+            deployer.whenSettled(partitions.known(request.name()), () -> true);
+            return new Call(request, digest, attempt).answer();
+        });
+    }
+
+    /** One try, on rows that are settled. */
+    private final class Call {
+        private final Deploy request;
+        private final String digest;
+        private final Attempt attempt;
+        private final String whole;
+        private final List<Deployment> family;
+        private final List<Deployment> running;
+
+        /** Null if the name is to run without partitions. Its epoch is 0 if that is to be a new one. */
+        private final @Nullable Partitioning wanted;
+
+        private final List<String> targets;
+
+        Call(Deploy request, String digest, Attempt attempt) {
+            this.request = request;
+            this.digest = digest;
+            this.attempt = attempt;
+            whole = PartitionNames.wholeOf(request.name());
+            family = writer.committed().deployments().family(whole);
+            running = family.stream().filter(row -> !row.isStopped()).toList();
+            wanted = wanted();
+            targets = wanted == null || !whole.equals(request.name())
+                    ? List.of(request.name())
+                    : IntStream.range(0, wanted.count())
+                            .mapToObj(index -> PartitionNames.of(whole, index))
+                            .toList();
+        }
+
+        /** How the name was divided last, even if it has been undeployed since. */
+        private @Nullable Partitioning latest() {
+            return (running.isEmpty() ? family : running)
+                    .stream()
+                            .map(Deployment::layout)
+                            .max(Comparator.comparingLong(Layout::id))
+                            .map(Layout::partitioning)
+                            .orElse(null);
+        }
+
+        private @Nullable Partitioning wanted() {
+            Partitioning latest = latest();
+            Deploy.Partitions asked = request.partitions();
+            boolean independent = asked != null && asked.independent();
+            int index = PartitionNames.indexOf(request.name());
+            if (index != PartitionNames.NONE) {
+                if (running.isEmpty() || latest == null || index >= latest.count()) {
+                    throw new ClusterException(
+                            ClusterException.Kind.NOT_FOUND,
+                            "there is no partition " + request.name() + "; deploy " + whole + " with --partitions");
+                }
+                return divide(latest.count(), latest.key(), independent).inEpoch(latest.epoch());
+            }
+            if (asked == null) {
+                return null;
+            }
+            Partitioning divided = divide(requireNonNull(asked.count()), asked.key(), independent);
+            return divided.dividesLike(latest) ? divided.inEpoch(Partitioning.epochOf(latest)) : divided;
+        }
+
+        private Partitioning divide(int count, @Nullable String key, boolean independent) {
+            var separability = new Separability(request.connector(), key);
+            List<String> objections = independent ? List.of() : separability.objections();
+            if (!objections.isEmpty()) {
+                throw Refusals.of(
+                        whole + " would mean something else in partitions",
+                        objections,
+                        "accept that with --independent");
+            }
+            return separability.partitioning(count, 0);
+        }
+
+        Optional<Deploy.Reply> answer() {
+            boolean alike = wanted == null ? latest() == null : wanted.dividesLike(latest());
+            if (!running.isEmpty() && !alike) {
+                return repartition();
+            }
+            List<String> missing = targets.stream()
+                    .filter(name -> writer.committed().deployed(name) == null)
+                    .toList();
+            List<String> outdated = present().stream()
+                    .filter(row -> !deployer.isSame(row.layout(), digest))
+                    .map(Deployment::name)
+                    .toList();
+            if (missing.isEmpty() && outdated.isEmpty()) {
+                if (isQuestion()) {
+                    deployer.reaffirm(whole, present());
+                }
+                Optional<List<String>> made = attempt.earlierWork();
+                return Optional.of(reply(made.isPresent(), true, made.orElse(List.of())));
+            }
+            if (!outdated.isEmpty() && !request.confirm()) {
+                return Optional.of(shown(change(outdated)));
+            }
+            if (isQuestion()) {
+                return Optional.empty();
+            }
+            List<Deploy.Reply> changes = outdated.isEmpty() ? List.of() : change(outdated);
+            if (!missing.isEmpty()) {
+                add(missing);
+            }
+            return Optional.of(reply(true, true, difference(changes)));
+        }
+
+        private boolean isQuestion() {
+            return attempt == Attempt.QUESTION;
+        }
+
+        private List<Deployment> present() {
+            return targets.stream()
+                    .flatMap(name -> Stream.ofNullable(writer.committed().deployed(name)))
+                    .toList();
+        }
+
+        private List<Deploy.Reply> change(List<String> outdated) {
+            if (wanted == null) {
+                return List.of(deployer.deploySettled(request, digest, attempt));
+            }
+            return partitions.each(
+                    outdated,
+                    name -> deployer.deploy(request.forPartition(name, wanted), digest, attempt),
+                    () -> request.confirm() && targets.size() > 1
+                            ? present().stream()
+                                            .filter(row -> row.layout().digest().equals(digest))
+                                            .count() + " of " + targets.size()
+                                    + " partitions run the new version, and the same command changes the rest"
+                            : "");
+        }
+
+        private void add(List<String> missing) {
+            Recipe recipe = recipe();
+            deployer.whenSettled(missing, () -> {
+                writer.update(edit -> {
+                    install(edit, recipe, missing, Map.of());
+                    attempt.noteWork(edit, List.of());
+                });
+                rollouts.finishAll(missing);
+                return true;
+            });
+            LOG.info("Deployed {}{}", request.name(), wanted == null ? "" : " in " + wanted.inWords());
+        }
+
+        private Optional<Deploy.Reply> repartition() {
+            List<String> difference = repartitioningInWords();
+            if (!request.confirm()) {
+                return Optional.of(reply(running.getFirst().layout(), true, false, difference));
+            }
+            if (isQuestion()) {
+                return Optional.empty();
+            }
+            Recipe recipe = recipe();
+            var plan = new JointStop.Plan() {
+                @Override
+                public void require(Deployment row, List<Found> stocks) {
+                    Removal.requireEmpty(
+                            row.name(),
+                            row.layout(),
+                            stocks,
+                            "the partitions and their key change only while none holds an item, so take or purge them first");
+                }
+
+                @Override
+                public void decide(Edit edit, List<Deployment> closed) {
+                    Map<String, Deployment> byName = Maps.uniqueIndex(closed, Deployment::name);
+                    install(edit, recipe, targets, byName);
+                    Set<String> staying = Set.copyOf(targets);
+                    closed.stream().filter(row -> !staying.contains(row.name())).forEach(edit::put);
+                    attempt.noteWork(edit, difference);
+                }
+            };
+            List<String> names = Stream.concat(running.stream().map(Deployment::name), targets.stream())
+                    .distinct()
+                    .toList();
+            deployer.whenSettled(names, () -> {
+                // The balancer may have moved some since.
+                rollouts.jointStop().stop(writer.committed().requireAll(whole), plan);
+                rollouts.finishAll(names);
+                return true;
+            });
+            LOG.info("Deployed {} in {}", whole, inWords(wanted));
+            return Optional.of(reply(true, true, difference));
+        }
+
+        private List<String> repartitioningInWords() {
+            List<String> lines = new ArrayList<>(List.of("- " + inWords(latest()), "+ " + inWords(wanted)));
+            Layout before = running.getFirst().layout();
+            Definition old = before.digest().equals(digest) ? null : writer.definition(before.id());
+            if (old != null) {
+                lines.addAll(Difference.between(
+                        old,
+                        new Definition(
+                                request.connector(),
+                                request.placement(),
+                                old.plan().with(request.settings()))));
+            }
+            lines.add(
+                    "~ every client must resume, and all tokens start afresh. It is refused while any partition holds an item");
+            return lines;
+        }
+
+        private Recipe recipe() {
+            return deployer.recipe(
+                    request.forPartition(targets.getFirst(), wanted), digest, Intent.Flagged.NONE, List.of());
+        }
+
+        /** @param closed by name, the rows of those that have just been stopped to make way */
+        private void install(Edit edit, Recipe usual, List<String> names, Map<String, Deployment> closed) {
+            PrimitiveIterator.OfLong ids = edit.layoutIds(names.size());
+            boolean isNew = wanted == null ? latest() != null : wanted.epoch() == 0;
+            Partitioning partitioning = wanted != null && isNew ? wanted.inEpoch(edit.version()) : wanted;
+            Settings settings = usual.settings().with(partitioning);
+            Slots slots = usual.forPartition(names.getFirst(), settings).slots(edit, roster);
+            for (String name : names) {
+                ForgottenNames.admit(edit, name, request.reuse());
+                Layout layout = usual.forPartition(name, settings)
+                        .place(edit, ids.nextLong(), slots, null)
+                        .layout();
+                slots.avoid(layout);
+                Deployment before = closed.get(name);
+                if (before != null) {
+                    edit.put(before.in(new Undeploying.Yielding(before.layout(), layout)));
+                } else {
+                    Deployment stopped = edit.base().deployments().get(name);
+                    Layout earlier = stopped == null ? null : stopped.layout();
+                    boolean repartitioned = earlier != null && (isNew || earlier.epoch() != layout.epoch());
+                    edit.put(new Deployment(name, new Deploying.Installing(layout, earlier, repartitioned)));
+                }
+            }
+        }
+
+        private Deploy.Reply shown(List<Deploy.Reply> changes) {
+            Deploy.Reply first = changes.getFirst();
+            return new Deploy.Reply(
+                    request.name(),
+                    true,
+                    false,
+                    difference(changes),
+                    first.ports(),
+                    first.channels(),
+                    first.regions(),
+                    first.fragments(),
+                    first.ifVersion(),
+                    request.partitions() == null ? null : request.partitions().count());
+        }
+
+        private Deploy.Reply reply(boolean changed, boolean applied, List<String> difference) {
+            return reply(writer.committed().requireDeployed(targets.getFirst()).layout(), changed, applied, difference);
+        }
+
+        private Deploy.Reply reply(Layout layout, boolean changed, boolean applied, List<String> difference) {
+            return deployer.reply(request, layout, changed, applied, difference);
+        }
+    }
+
+    private static String inWords(@Nullable Partitioning partitioning) {
+        return partitioning == null ? "no partitions" : partitioning.inWords();
+    }
+
+    /** What holds for all partitions comes once, and then what would refuse one of them. */
+    private static List<String> difference(List<Deploy.Reply> changes) {
+        if (changes.isEmpty()) {
+            return List.of();
+        }
+        List<String> common = changes.getFirst().difference().stream()
+                .filter(line ->
+                        changes.stream().allMatch(change -> change.difference().contains(line)))
+                .toList();
+        List<String> own = changes.stream()
+                .flatMap(change -> change.difference().stream()
+                        .filter(line -> !common.contains(line))
+                        .map(line -> line + ", in " + change.name()))
+                .sorted(Comparator.comparing(line -> !line.startsWith("!")))
+                .toList();
+        return Streams.concat(
+                        common.stream(),
+                        own.stream().limit(MOST_LINES),
+                        own.size() > MOST_LINES
+                                ? Stream.of("and " + (own.size() - MOST_LINES) + " more lines")
+                                : Stream.<String>empty())
+                .toList();
+    }
+}

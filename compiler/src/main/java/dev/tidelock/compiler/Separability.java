@@ -1,0 +1,173 @@
+package dev.tidelock.compiler;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.graph.Traverser;
+import dev.tidelock.keys.Routing;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Partitioning;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a connector means the same in partitions as it does whole, and how the puts at its ports find their partitions. Order,
+ * capacity and fairness always hold only within one, and are not judged.
+ */
+public final class Separability {
+    private static final Pattern STEP =
+            Pattern.compile("\\s*(?:\\.\\s*(?<plain>[A-Za-z_]\\w*)|\\[\\s*(['\"])(?<quoted>[^'\".\\\\]+)\\2\\s*])");
+
+    private final Connector connector;
+    private final @Nullable String key;
+
+    /** From each node to those that its items can reach through one channel that is no {@code jobs}. */
+    private final ListMultimap<Integer, Integer> onward = ArrayListMultimap.create();
+
+    /** The nodes at which an item may be other than one that was put, and routed by its key. */
+    private final BitSet altered;
+
+    private final Map<String, Routing.By> exceptions = new HashMap<>();
+
+    /** @param key null for the writer's name */
+    public Separability(Connector connector, @Nullable String key) {
+        this.connector = connector;
+        this.key = key;
+        for (Channel channel : connector.channels()) {
+            if (!(channel.primitive() instanceof Primitive.Jobs)) {
+                link(channel);
+            }
+        }
+        findResultPorts();
+        altered = reached(onward, connector.channels().stream().flatMap(Separability::alteredOutputs));
+    }
+
+    /** In words, the parts that would mean something else in partitions. */
+    public List<String> objections() {
+        return connector.channels().stream()
+                .flatMap(channel -> objection(channel).map(text -> text + " (" + channel.origin() + ")").stream())
+                .distinct()
+                .toList();
+    }
+
+    public Partitioning partitioning(int count, long epoch) {
+        return new Partitioning(count, key, epoch, exceptions);
+    }
+
+    /** A channel gets a number beyond the nodes, so that a wide one takes no more links than it has ends. */
+    private void link(Channel channel) {
+        int middle = connector.nodes().size() + onward.size();
+        channel.inputs().forEach(node -> onward.put(node, middle));
+        channel.outputs().forEach(node -> onward.put(middle, node));
+    }
+
+    private void findResultPorts() {
+        List<Integer> results = new ArrayList<>();
+        List<Integer> others = new ArrayList<>();
+        for (Channel channel : connector.channels()) {
+            if (channel.primitive() instanceof Primitive.Jobs) {
+                results.add(channel.inputs().get(Primitive.Jobs.RESULT));
+                others.add(channel.inputs().get(Primitive.Jobs.IN));
+            }
+        }
+        ports(Operation.TAKE).forEach(port -> others.add(port.node()));
+        ListMultimap<Integer, Integer> back = Multimaps.invertFrom(onward, ArrayListMultimap.create());
+        BitSet onlyToResults = reached(back, results.stream());
+        onlyToResults.andNot(reached(back, others.stream()));
+        ports(Operation.PUT)
+                .filter(port -> onlyToResults.get(port.node()))
+                .forEach(port -> exceptions.put(port.name(), Routing.By.TICKET));
+    }
+
+    private Stream<Connector.Port> ports(Operation operation) {
+        return connector.ports().stream().filter(port -> port.operation() == operation);
+    }
+
+    private static Stream<Integer> alteredOutputs(Channel channel) {
+        return switch (channel.primitive()) {
+            case Primitive.Sync _,
+                    Primitive.Lossy _,
+                    Primitive.Filter _,
+                    Primitive.Router _,
+                    Primitive.PriorityMerger _,
+                    Primitive.Delay _ -> Stream.empty();
+            case Primitive.Fifo fifo when fifo.initial().isEmpty() -> Stream.empty();
+            case Primitive.Rules automaton ->
+                automaton.rules().stream()
+                        .flatMap(rule -> rule.outputs().stream())
+                        .filter(output -> !(output.term() instanceof Term.Input))
+                        .map(output -> channel.outputs().get(output.target()));
+            default -> channel.outputs().stream();
+        };
+    }
+
+    private Optional<String> objection(Channel channel) {
+        String at = Wiring.ends(channel).stream()
+                .limit(2)
+                .map(connector.nodes()::get)
+                .collect(Collectors.joining(" and ", " at ", ""));
+        return switch (channel.primitive()) {
+            case Primitive.Fifo fifo
+            when !fifo.initial().isEmpty() ->
+                Optional.of("each partition would have its own initial token of the fifo" + at);
+            case Primitive.Rules automaton
+            when !automaton.cells().isEmpty() -> Optional.of("each partition would have its own cell" + at);
+            case Primitive.Join join -> unlessKeyedAlike(join, channel.inputs());
+            case Primitive.Jobs jobs
+            when !jobs.key().isEmpty() ->
+                unlessKeyedAlike(jobs, List.of(channel.inputs().get(Primitive.Jobs.IN)));
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<String> unlessKeyedAlike(Primitive.Keyed buffer, List<Integer> inputs) {
+        String parted = "the items of one key of " + buffer.source() + " could lie in several partitions, since ";
+        if (key == null) {
+            return Optional.of(parted + "without --key the writer's name picks those");
+        }
+        if (!key.equals(fieldRead(buffer.key()))) {
+            return Optional.of(parted + "its key is not value." + key);
+        }
+        return inputs.stream()
+                .filter(altered::get)
+                .findFirst()
+                .map(node -> parted + "those at " + connector.nodes().get(node) + " need not be as they were put");
+    }
+
+    /** The dotted path, if the expression only reads that from the item. */
+    private static @Nullable String fieldRead(String expression) {
+        String text = expression.strip();
+        if (!text.startsWith("value")) {
+            return null;
+        }
+        List<String> names = new ArrayList<>();
+        Matcher step = STEP.matcher(text);
+        for (int at = "value".length(); at < text.length(); at = step.end()) {
+            if (!step.region(at, text.length()).lookingAt()) {
+                return null;
+            }
+            names.add(Objects.requireNonNullElse(step.group("plain"), step.group("quoted")));
+        }
+        return String.join(".", names);
+    }
+
+    private static BitSet reached(ListMultimap<Integer, Integer> links, Stream<Integer> starts) {
+        BitSet reached = new BitSet();
+        Traverser.<Integer>forGraph(links::get).breadthFirst(starts.toList()).forEach(reached::set);
+        return reached;
+    }
+}
