@@ -169,8 +169,8 @@ public final class Store {
             sink.save(
                     seal.chunk(),
                     OutcomeFormat.pack(end(seal.end()).ledger(seal.lane()).loose(seal.count())));
-        } else if (effect instanceof Effect.NamesRun run && run.rows() instanceof Value rows) {
-            sink.save(run.chunk(), List.of(rows));
+        } else if (effect instanceof Effect.NamesRun run && run.rows() != null) {
+            sink.save(run.chunk(), List.of(run.rows()));
         } else if (effect instanceof Effect.Bundle bundle) {
             seal(bundle, sink);
             return;
