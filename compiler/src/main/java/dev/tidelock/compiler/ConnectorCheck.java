@@ -69,6 +69,7 @@ public final class ConnectorCheck {
             }
         }
         checkServedPorts(connector);
+        StampedPorts.check(connector);
         return check.expressions.stream()
                 .mapToLong(expression -> Expressions.heapBytes(expression.text()))
                 .sum();

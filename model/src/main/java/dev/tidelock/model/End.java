@@ -1,5 +1,6 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +11,24 @@ import org.jspecify.annotations.Nullable;
  *     which this fragment moves dead letters
  * @param lossy for a sink: a lossy channel has been folded into it, so it drops an item for which it has no room
  * @param initial for a cell: its first content
+ * @param stamps for a put port: it gives its items {@link Stamped}
  */
 public record End(
         Kind kind,
         String name,
         int node,
         boolean lossy,
-        @Nullable Value initial) {
+        @Nullable Value initial,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stamps) {
     public static final int NO_NODE = -1;
+
+    public End(Kind kind, String name, int node, boolean lossy, @Nullable Value initial) {
+        this(kind, name, node, lossy, initial, false);
+    }
+
+    public End at(int otherNode) {
+        return new End(kind, name, otherNode, lossy, initial, stamps);
+    }
 
     /** Ports and buffers give sources and sinks. */
     public enum Kind {

@@ -8,8 +8,21 @@ import org.jspecify.annotations.Nullable;
 /** The behaviour of a channel. Inputs and outputs are numbered from 0, each on their own. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Primitive {
+    /** The {@linkplain Release#newestLevel level of formats} from which on servers know it. */
+    default int level() {
+        return 1;
+    }
+
     /** Passes its input to its output. */
     record Sync() implements Primitive {}
+
+    /** A sync from a put port, which gives its item {@link Stamped}. In a plan, the port {@linkplain End#stamps does that}. */
+    record Stamp() implements Primitive {
+        @Override
+        public int level() {
+            return 3;
+        }
+    }
 
     /** Takes from both inputs in one step. */
     record SyncDrain() implements Primitive {}

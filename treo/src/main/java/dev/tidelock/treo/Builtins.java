@@ -16,6 +16,7 @@ final class Builtins {
         ParserRuleContext use = instance.use;
         Primitive primitive = switch (instance.component.name()) {
             case "sync" -> new Primitive.Sync();
+            case "stamp" -> new Primitive.Stamp();
             case "syncdrain" -> new Primitive.SyncDrain();
             case "asyncdrain" -> new Primitive.AsyncDrain();
             case "syncspout" -> new Primitive.SyncSpout();
@@ -36,6 +37,7 @@ final class Builtins {
             default -> throw new IllegalStateException("no primitive " + instance.component.name());
         };
         if (!(primitive instanceof Primitive.Transformer
+                        || primitive instanceof Primitive.Stamp
                         || primitive instanceof Primitive.Join
                         || primitive instanceof Primitive.Jobs)
                 && !instance.marked("?").isEmpty()

@@ -69,7 +69,8 @@ final class RouteFinder {
     }
 
     private boolean isTransformer(int channel) {
-        return wiring.primitive(channel) instanceof Primitive.Transformer;
+        return wiring.primitive(channel) instanceof Primitive.Transformer
+                || wiring.primitive(channel) instanceof Primitive.Stamp;
     }
 
     /** Any channel but a filter passes. */

@@ -48,7 +48,7 @@ final class UpstreamSources {
                     || primitive instanceof Primitive.SyncSpout
                     || Values.regroups(primitive);
             count += makes ? ENDLESS : wiring.capacity(channel);
-            if (makes || primitive instanceof Primitive.Transformer) {
+            if (makes || primitive instanceof Primitive.Transformer || primitive instanceof Primitive.Stamp) {
                 altered.set(node);
             }
             for (int input : wiring.inputs(channel)) {

@@ -154,7 +154,7 @@ final class Wiring {
         int[] in = shifted(atom.inputs(), firstNode);
         int[] out = shifted(atom.outputs(), firstNode);
         return switch (atom.primitive()) {
-            case Primitive.Sync _ -> new Atom(Kind.SYNC, in, out, null);
+            case Primitive.Sync _, Primitive.Stamp _ -> new Atom(Kind.SYNC, in, out, null);
             case Primitive.SyncDrain _ -> new Atom(Kind.SYNC_DRAIN, in, out, null);
             case Primitive.AsyncDrain _ -> new Atom(Kind.ASYNC_DRAIN, in, out, null);
             case Primitive.SyncSpout _ -> new Atom(Kind.SPOUT, in, out, null);

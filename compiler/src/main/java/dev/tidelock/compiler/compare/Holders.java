@@ -345,7 +345,7 @@ final class Holders {
             judges.add(vertex);
         }
         fallible.set(vertex, Terms.canFail(primitive));
-        transformers.set(vertex, primitive instanceof Primitive.Transformer);
+        transformers.set(vertex, primitive instanceof Primitive.Transformer || primitive instanceof Primitive.Stamp);
         combiners.set(vertex, primitive instanceof Primitive.SyncDrain);
         choosers.set(vertex, primitive instanceof Primitive.Router);
         shifters.set(vertex, primitive instanceof Primitive.Lossy);

@@ -2,6 +2,7 @@ package dev.tidelock.compiler.place;
 
 import dev.tidelock.automaton.search.Absences;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.StampedPorts;
 import dev.tidelock.compiler.StateNames;
 import dev.tidelock.compiler.Terms;
 import dev.tidelock.compiler.Wiring;
@@ -50,6 +51,7 @@ final class Assembler {
     private final SortedMap<Integer, SortedMap<Integer, Draft>> drafts = new TreeMap<>();
     private final List<Buffer> buffers = new ArrayList<>();
     private final StateNames names;
+    private final BitSet stampedNodes;
     private final Map<String, Integer> portShards = new LinkedHashMap<>();
     private final BitSet regionsWithExpressions = new BitSet();
     private final BitSet regionsWithStoredItems = new BitSet();
@@ -60,6 +62,7 @@ final class Assembler {
         this.shards = shards;
         this.nodeShards = nodeShards;
         names = new StateNames(wiring);
+        stampedNodes = StampedPorts.nodes(wiring.connector);
         localNodes = new int[nodeShards.length];
         Arrays.fill(localNodes, NONE);
         wireCounts = new int[wiring.regionCount];
@@ -97,8 +100,12 @@ final class Assembler {
 
     private void addPort(Port port) {
         End.Kind kind = port.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE;
-        addEnd(kind, port.name(), port.node(), nodeShards[port.node()]);
-        portShards.put(port.name(), nodeShards[port.node()]);
+        int shard = nodeShards[port.node()];
+        int node = attach(port.node(), shard, kind.source());
+        draft(wiring.region(port.node()), shard)
+                .ends
+                .add(new End(kind, port.name(), node, false, null, stampedNodes.get(port.node())));
+        portShards.put(port.name(), shard);
     }
 
     private void addEnd(End.Kind kind, String name, int node, int shard) {
@@ -120,7 +127,7 @@ final class Assembler {
             regionsWithExpressions.set(draft.region);
         }
         draft.atoms.add(new Atom(
-                channel.primitive(),
+                channel.primitive() instanceof Primitive.Stamp ? new Primitive.Sync() : channel.primitive(),
                 channel.inputs().stream()
                         .map(node -> attach(node, shard, false))
                         .toList(),

@@ -50,6 +50,7 @@ public final class AtomPlaces {
 
     static boolean isPipe(Primitive channel) {
         return channel instanceof Primitive.Sync
+                || channel instanceof Primitive.Stamp
                 || channel instanceof Primitive.Filter
                 || channel instanceof Primitive.Transformer;
     }

@@ -99,9 +99,8 @@ final class Simplifier {
             }
             return numbers[root];
         };
-        List<End> newEnds = ends.stream()
-                .map(end -> new End(end.kind(), end.name(), number.apply(end.node()), end.lossy(), end.initial()))
-                .toList();
+        List<End> newEnds =
+                ends.stream().map(end -> end.at(number.apply(end.node()))).toList();
         List<Atom> newAtoms = atoms.stream()
                 .map(atom -> new Atom(
                         atom.primitive(),

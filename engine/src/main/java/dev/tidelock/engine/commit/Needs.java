@@ -80,6 +80,10 @@ final class Needs {
             if (given.size() < need.getRun()) {
                 return null;
             }
+            if (end.definition.stamps() && run.size() > 1) {
+                // The sinks get the items as the coordinator has dated them.
+                given = carriedItems(run.getLast());
+            }
             holds.add(Hold.use(end, lane, need.getStep(), need.getStepId(), given.getFirst(), null)
                     .forRun(given));
         }
@@ -111,7 +115,7 @@ final class Needs {
         List<Value> expected = new ArrayList<>(run.getRun());
         for (int place = 0; place < run.getRun(); place++) {
             Value item = lane.item(lane.cursor + place);
-            if (item.fingerprint() != run.getFingerprints(place)) {
+            if (lane.end.identify(item) != run.getFingerprints(place)) {
                 break;
             }
             expected.add(item);
@@ -187,7 +191,7 @@ final class Needs {
         if (lane == null) {
             return null;
         }
-        if (end.kind().source() && lane.item(lane.cursor).fingerprint() != need.getExpected()) {
+        if (end.kind().source() && end.identify(lane.item(lane.cursor)) != need.getExpected()) {
             return null;
         }
         if (need.getPartner()) {

@@ -82,7 +82,7 @@ final class OpenPrepare {
             if (lane == null) {
                 return need.setReason(true).setExpected(end.digest());
             }
-            long item = end.kind().source() ? lane.item(hold.index()).fingerprint() : 0;
+            long item = end.kind().source() ? end.identify(lane.item(hold.index())) : 0;
             return need.setPartner(true).setExpected(item);
         }
         if (hold.refusal() != null) {
@@ -90,7 +90,7 @@ final class OpenPrepare {
         }
         Value value = hold.value();
         if (end.kind().source()) {
-            return need.setExpected(LiveEnd.fingerprint(value));
+            return need.setExpected(end.identify(value));
         }
         if (end.kind() == End.Kind.CELL) {
             need.setExpected(end.digest());
@@ -102,7 +102,7 @@ final class OpenPrepare {
         if (hold.end().kind().sink()) {
             return need.setItem(itemNumbers.computeIfAbsent(hold.run(), _ -> addItems(hold.run())));
         }
-        hold.run().forEach(item -> need.addFingerprints(item.fingerprint()));
+        hold.run().forEach(item -> need.addFingerprints(hold.end().identify(item)));
         return need;
     }
 

@@ -121,7 +121,7 @@ public record Hold(
                 endNumber,
                 lane == null ? 0 : lane.id,
                 stepId,
-                end.kind() == End.Kind.PUT ? LiveEnd.fingerprint(value) : 0,
+                end.kind() == End.Kind.PUT ? end.fingerprintOfPut(value) : 0,
                 !source && role == Role.USE ? value : null,
                 source ? refusal : null);
     }

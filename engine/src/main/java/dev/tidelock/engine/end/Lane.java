@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.model.Stamped;
 import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,19 @@ public abstract class Lane {
 
     /** A source's item, from the position up to the limit. */
     public abstract Value item(long index);
+
+    /** Replaces a free item of a port that stamps by the same with another time. */
+    protected void replace(long index, Value dated) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** A free item as a step would give it now. A stamped one gets the present time, and keeps that until it is asked for here again. */
+    public Value itemForStep(long index) {
+        if (end.definition.stamps()) {
+            replace(index, Stamped.dated(item(index), end.region.part.timeOfDay.peek()));
+        }
+        return item(index);
+    }
 
     /** Whether it has items past the limit, which will come by themselves: from the disk, or in later offers. */
     public boolean hasMore() {

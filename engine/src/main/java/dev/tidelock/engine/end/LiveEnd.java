@@ -8,6 +8,7 @@ import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Stamped;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -322,7 +323,7 @@ public abstract class LiveEnd {
         }
         long digest = 0;
         for (Lane lane = first; lane != null; lane = lane.next) {
-            digest = kind().source() ? digest + lane.item(lane.cursor).fingerprint() : 1;
+            digest = kind().source() ? digest + identify(lane.item(lane.cursor)) : 1;
         }
         return digest;
     }
@@ -333,6 +334,16 @@ public abstract class LiveEnd {
             sifting = new Sifting(this, sieve);
         }
         return sifting;
+    }
+
+    /** Tells a source's items apart, alike in its home and in its mirrors, which date stamped ones by themselves. */
+    public long identify(@Nullable Value item) {
+        return item != null && definition.stamps() ? Stamped.undatedFingerprint(item) : fingerprint(item);
+    }
+
+    /** Of the value that was put at this port, for which it gives that item. */
+    long fingerprintOfPut(@Nullable Value item) {
+        return fingerprint(item != null && definition.stamps() ? Stamped.put(item) : item);
     }
 
     public static long fingerprint(@Nullable Value value) {

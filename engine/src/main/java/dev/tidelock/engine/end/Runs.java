@@ -213,7 +213,7 @@ public final class Runs {
         }
         ImmutableLongArray.Builder fingerprints = ImmutableLongArray.builder(use.steps());
         for (Value item : use.run()) {
-            fingerprints.add(item.fingerprint());
+            fingerprints.add(use.end().fingerprintOfPut(item));
         }
         return fingerprints.build();
     }

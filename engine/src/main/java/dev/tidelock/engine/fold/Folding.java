@@ -55,6 +55,7 @@ public final class Folding {
 
     private static boolean mayHide(Region region, End port) {
         return !port.lossy()
+                && !port.stamps()
                 && !region.part.store.savesAt(port.name())
                 && !port.name().equals(Connector.DEAD_LETTER);
     }
@@ -92,7 +93,7 @@ public final class Folding {
                 atoms.add(new Fragment.Atom(new Primitive.ResultCheck(), List.of(inner), List.of(node), List.of()));
                 node = inner;
             }
-            ends.add(new End(end.kind(), end.name(), node, end.lossy(), end.initial()));
+            ends.add(end.at(node));
         }
         fragment.atoms().stream()
                 .filter(atom -> atom.inputs().stream().noneMatch(hidden::get))

@@ -53,7 +53,7 @@ final class Drops {
         this.nextTurn = new Chore(work -> region.context.timers.after(0, work), this::resume);
         Wiring wiring = new Wiring(region.own.fragment);
         for (LiveEnd end : region.own.ends) {
-            if (end.kind().source() && end.fold == null) {
+            if (end.kind().source() && end.fold == null && !end.definition.stamps()) {
                 List<Pipeline> found = wiring.filteredWays(end.definition.node());
                 if (!found.isEmpty()) {
                     ways.put(end, found);

@@ -366,5 +366,10 @@ final class MirrorEnd extends LiveEnd {
         public Value item(long index) {
             return items.at(index);
         }
+
+        @Override
+        protected void replace(long index, Value dated) {
+            items.set(index, dated);
+        }
     }
 }

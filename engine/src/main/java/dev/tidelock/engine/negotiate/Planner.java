@@ -1,5 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
@@ -15,7 +17,9 @@ import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ final class Planner {
     private final Coordinator coordinator;
 
     private final List<Hold> holds = new ArrayList<>();
+
+    /** The stamped items that have got a new time since the last search that came to an end. */
+    private final Set<Value> redated = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     Planner(Region region, Coordinator coordinator) {
         this.coordinator = coordinator;
@@ -61,6 +68,9 @@ final class Planner {
                     servesPort |= end.kind().port() && end.first() != null;
                     advancesItem |= end.kind() == End.Kind.POP && !end.onRing;
                     end.busy = true;
+                    if (end.definition.stamps()) {
+                        var _ = region.part.timeOfDay.use();
+                    }
                     end.servedTicket = nowTicket;
                     end.usage.note(nowTicket);
                 }
@@ -78,14 +88,43 @@ final class Planner {
     /** Each step that may not fire now takes an end out of the search, so this ends. */
     private boolean findStep(View view) {
         while (view.finder.next(coordinator.wantsOptions())) {
-            if (view.attempts.admit(view.finder.step)) {
+            if (!redate(view) && view.attempts.admit(view.finder.step)) {
                 view.automaton.accept();
                 view.blockages.noteStep(view, view.finder.step);
                 return true;
             }
         }
         view.attempts.noteNoStep();
+        if (!redated.isEmpty() && !view.finder.isSearching()) {
+            redated.clear();
+        }
         return false;
+    }
+
+    /**
+     * Gives the present time to the stamped items that the step uses. Returns whether one has changed, so that the step must be sought
+     * again. A search aside outlasts its turn, so the step after a new date stands.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean redate(View view) {
+        Step step = view.finder.step;
+        boolean changed = false;
+        for (int use = 0; use < step.uses(); use++) {
+            LiveEnd end = view.end(step.end(use));
+            if (end.definition.stamps()) {
+                Lane lane = requireNonNull(view.finder.lane(step.end(use), step.choice(use)));
+                Value item = lane.item(lane.cursor);
+                if (!(view.finder.foundAside() && redated.contains(item)) && item != lane.itemForStep(lane.cursor)) {
+                    redated.add(lane.item(lane.cursor));
+                    changed = true;
+                    end.changed();
+                }
+            }
+        }
+        if (!changed && !redated.isEmpty()) {
+            redated.clear();
+        }
+        return changed;
     }
 
     /** Fires the step, and up to so many in all if the next would be like it. Returns how many. */

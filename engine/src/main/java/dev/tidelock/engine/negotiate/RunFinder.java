@@ -83,7 +83,9 @@ final class RunFinder {
         List<Value> items = new ArrayList<>(mostSteps);
         for (long leftBytes = mostBytes; items.size() < mostSteps; ) {
             Lane lane = requireNonNull(source.choice(items.size() % source.freeLanes));
-            Value item = lane.item(lane.cursor + items.size() / source.freeLanes);
+            Value item = items.isEmpty()
+                    ? lane.item(lane.cursor)
+                    : lane.itemForStep(lane.cursor + items.size() / source.freeLanes);
             leftBytes -= Runs.weight(item);
             if (leftBytes < 0 || !(items.isEmpty() || view.automaton.repeatsWith(item))) {
                 break;

@@ -2,6 +2,7 @@ package dev.tidelock.engine.port;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.Lane;
@@ -10,6 +11,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Stamped;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,6 +38,7 @@ public final class ClientLane extends Lane {
     public final Chore sweep;
 
     private @Nullable DurableWaiting durable;
+    private @Nullable ByteString stampHead;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
@@ -189,7 +192,20 @@ public final class ClientLane extends Lane {
 
     @Override
     public Value item(long index) {
-        return requireNonNull(waiting.own(index).value);
+        Request put = waiting.own(index);
+        if (!port.definition.stamps()) {
+            return requireNonNull(put.value);
+        }
+        if (put.stamped == null) {
+            stampHead = stampHead == null ? Stamped.head(ledger.client()) : stampHead;
+            put.stamped = Stamped.of(stampHead, index, part.timeOfDay.peek(), requireNonNull(put.value));
+        }
+        return put.stamped;
+    }
+
+    @Override
+    protected void replace(long index, Value dated) {
+        waiting.own(index).stamped = dated;
     }
 
     @Override

@@ -31,6 +31,10 @@ final class Request {
     @Nullable
     Value value;
 
+    /** What a port that stamps gives for the value, once that has been asked for. */
+    @Nullable
+    Value stamped;
+
     /** Its timeout has passed, or it is cancelled. */
     boolean expired;
 
@@ -232,5 +236,6 @@ final class Request {
         sessions = List.of();
         cancellers = List.of();
         value = null;
+        stamped = null;
     }
 }

@@ -147,7 +147,7 @@ public final class Waiting {
                 bytes += value.size();
             }
             port.countWaiting(bytes);
-            part.account.countRequests(bytes + (long) REQUEST_BYTES * more);
+            part.account.countRequests(bytes * copies() + (long) REQUEST_BYTES * more);
         }
         count += more;
         limit += limit == gap ? more : 0;
@@ -293,7 +293,12 @@ public final class Waiting {
     }
 
     private long weight(Value value) {
-        return (long) value.size() + (saved ? SAVED_PUT_BYTES : 0);
+        return value.size() * copies() + (saved ? SAVED_PUT_BYTES : 0);
+    }
+
+    /** A port that stamps keeps the item beside the value. */
+    private long copies() {
+        return port.definition.stamps() ? 2 : 1;
     }
 
     /** An inherited put counts as arrived only once it is repeated, since its value is not known until then. */

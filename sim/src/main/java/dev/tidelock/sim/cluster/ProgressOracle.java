@@ -19,6 +19,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Stamps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -347,6 +348,9 @@ final class ProgressOracle {
                 if (saved != null) {
                     first.put(ledger.client(), Objects.requireNonNullElse(saved.value(), Value.NULL));
                 }
+            }
+            if (port.end().stamps()) {
+                first.replaceAll((client, item) -> Stamps.of(client, 1, Stamps.SOME_TIME, item));
             }
             first.keySet().removeAll(clientsInDoubt.get(port.end().name()));
             return first;

@@ -147,7 +147,10 @@ final class RegionReference {
 
     private void addEnd(End end, int firstNode, int number) {
         if (end.node() != End.NO_NODE) {
-            int node = end.lossy() ? addNode() : firstNode + end.node();
+            int node = end.lossy() || end.stamps() ? addNode() : firstNode + end.node();
+            if (end.stamps()) {
+                addChannel(new Primitive.Stamp(), node, firstNode + end.node());
+            }
             if (end.lossy()) {
                 addChannel(new Primitive.Lossy(), firstNode + end.node(), node);
             }

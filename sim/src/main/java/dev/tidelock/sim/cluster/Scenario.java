@@ -155,6 +155,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    static Scenario drawCalls(SplittableRandom random) {
+        Connector connector = CallScenarios.draw(random);
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
     static Scenario drawMixed(SplittableRandom random) {
         Connector connector = RandomConnectors.generateMixed(random.nextLong());
         return new Scenario(connector, placeAtRandom(connector, 1, random));

@@ -107,6 +107,32 @@ public final class Simulation {
                                 : () -> {}));
     }
 
+    /**
+     * On a connector with stamps or mailboxes, whose clients send bursts. Of six seeds, one has no faults, one has clients that poll, one has
+     * restores, and one has tiny limits.
+     */
+    public static Summary runCalls(long seed) {
+        int course = Math.floorMod(seed, 6);
+        Function<SplittableRandom, Scenario> draw =
+                course == 3 ? random -> Scenario.drawCalls(random).withTinyLimits(random) : Scenario::drawCalls;
+        return run(seed, Pace.ERRATIC, draw, simulation -> {
+            World world = simulation.world;
+            simulation.drains = false;
+            simulation.issueBursts();
+            if (course == 3) {
+                world.limiter.start(seed % 4 == 1 ? simulation.random.nextInt(3) : Long.MAX_VALUE);
+            }
+            Summary summary = switch (course) {
+                case 0 -> simulation.runWithoutFaults();
+                case 1 -> simulation.runWithPolls(seed % 4 == 1);
+                case 2 -> simulation.runWithFaults(new Restorer(world, simulation.random.split(), true)::stop);
+                default -> simulation.runWithFaults(() -> {});
+            };
+            StampOracle.check(world.history);
+            return summary;
+        });
+    }
+
     /** On a connector whose fragments fold. One seed in eight is as {@link #runTimed}, and the others as {@link #run}. */
     public static Summary runFolded(long seed) {
         Function<SplittableRandom, Scenario> draw = seed % 5 < 2 ? FoldedScenarios::drawDeep : FoldedScenarios::draw;

@@ -78,6 +78,7 @@ public final class Values {
     /** Whether a channel can give a value that it did not get or start with. */
     public static boolean makes(Primitive primitive) {
         return primitive instanceof Primitive.Transformer
+                || primitive instanceof Primitive.Stamp
                 || primitive instanceof Primitive.Rules
                 || primitive instanceof Primitive.SyncSpout
                 || regroups(primitive);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives values to the flowing wires of a transition, starting from their origins. */
@@ -136,6 +137,9 @@ final class DataFlow {
             case CHANNEL, AUTOMATON ->
                 switch (wiring.primitive(table.channel())) {
                     case Primitive.SyncSpout _ -> Value.NULL;
+                    case Primitive.Stamp _
+                    when input != null && partner == null ->
+                        putAt(wiring.node(table.wires().getFirst())).stamped();
                     case Primitive.Transformer transformer
                     when input != null ->
                         Expression.overItem(transformer.expression()).apply(List.of(input));
@@ -144,6 +148,17 @@ final class DataFlow {
                     default -> input;
                 };
         };
+    }
+
+    /** The request whose item flows into the node. */
+    private Request putAt(int node) {
+        return IntStream.range(0, tables.size())
+                .filter(index -> tables.get(index).role() == Table.Role.PORT
+                        && wiring.node(tables.get(index).wires().getFirst()) == node
+                        && transition.rows().get(index).flows(0))
+                .mapToObj(index -> requests.get(transition.rows().get(index).choice()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private @Nullable Value assigned(Table table, Rule rule, int output) throws ExpressionFailure {

@@ -7,6 +7,7 @@ import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Failures;
 import dev.tidelock.verify.meaning.KeyedModel;
+import dev.tidelock.verify.meaning.Stamps;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -78,7 +79,7 @@ public final class Reference {
                 && Failures.mayFail(
                         wiring,
                         wiring.portNode(wiring.port(put.port())),
-                        item,
+                        Stamps.areGivenAt(wiring, wiring.port(put.port())) ? put.stamped() : item,
                         cell -> state.cell(cell.channel(), cell.index()));
     }
 

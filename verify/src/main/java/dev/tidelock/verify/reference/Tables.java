@@ -112,8 +112,11 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
         List<Integer> wires = Ints.asList(Ints.concat(wiring.inputs(channel), wiring.outputs(channel)));
         int ends = wires.size();
         List<Row> rows = switch (wiring.primitive(channel)) {
-            case Primitive.Sync _, Primitive.SyncDrain _, Primitive.SyncSpout _, Primitive.Transformer _ ->
-                rows("FF", "rg", "gr");
+            case Primitive.Sync _,
+                    Primitive.Stamp _,
+                    Primitive.SyncDrain _,
+                    Primitive.SyncSpout _,
+                    Primitive.Transformer _ -> rows("FF", "rg", "gr");
             case Primitive.Lossy _ -> rows("FF", "Fr", "rg");
             case Primitive.AsyncDrain _ -> rows("Fg", "gF", "rr");
             case Primitive.Filter _ -> rows("FF", "Fg", "rg", "gr");

@@ -57,6 +57,7 @@ final class Enumerator {
     private final Wiring wiring;
     private final Store store;
     private final Items items;
+    private final SeenStamps stamps;
     private final Filters filters;
     private final Flow flow;
     /** By origin: it has been started, or every step with it has been found already. */
@@ -65,7 +66,8 @@ final class Enumerator {
     private long work;
     private boolean cutShort;
 
-    Enumerator(Layout layout, Store store, Items items) {
+    Enumerator(Layout layout, Store store, Items items, SeenStamps stamps) {
+        this.stamps = stamps;
         this.layout = layout;
         this.store = store;
         this.items = items;
@@ -214,6 +216,8 @@ final class Enumerator {
             }
             return switch (wiring.primitive(channel)) {
                 case Primitive.Sync _, Primitive.PriorityMerger _ -> flow.write(wiring.outputs(channel)[0], item);
+                case Primitive.Stamp _ ->
+                    flow.write(wiring.outputs(channel)[0], stamps.of(flow.putAt(wiring.node(wire)), item));
                 case Primitive.Join _, Primitive.Jobs _ -> store.keyed.accepts(channel, index, item);
                 case Primitive.Fifo _, Primitive.Delay _ ->
                     query.purpose() == Purpose.FORESEE || store.hasRoom(channel);

@@ -65,6 +65,16 @@ final class Flow {
         return requireNonNull(carried[wire]);
     }
 
+    /** The operation whose item a put port has written to the node. */
+    Op putAt(int node) {
+        return ops[
+                wiring.wire(Arrays.stream(wiring.writers(node))
+                                .filter(this::flows)
+                                .findFirst()
+                                .orElseThrow())
+                        .index()];
+    }
+
     /** Writes an item to the wire's node and so to all its readers, unless the node has another writer. */
     boolean write(int wire, Item item) {
         int node = wiring.node(wire);

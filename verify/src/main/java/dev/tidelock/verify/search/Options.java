@@ -5,6 +5,7 @@ import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.CellFailures;
 import dev.tidelock.verify.meaning.Failures;
 import dev.tidelock.verify.meaning.KeyedModel;
+import dev.tidelock.verify.meaning.Stamps;
 import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.search.Enumerator.Purpose;
@@ -289,6 +290,9 @@ final class Options {
         if (source.channel() != Wiring.NONE) {
             Move.Stored head = store.head(source);
             return head == null ? List.of() : List.of(head.item().value());
+        }
+        if (Stamps.areGivenAt(wiring, source.index())) {
+            return null;
         }
         List<Value> puts = schedule.clients(source.index()).stream()
                 .flatMap(client -> client.ops().stream())

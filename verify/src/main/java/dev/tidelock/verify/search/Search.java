@@ -90,11 +90,12 @@ public final class Search {
         schedule = new Schedule(wiring, clients, arrivalBoundNs);
         store = new Store(wiring, items, tickets, clients);
         fatesAreGuesses = wiring.has(Values::regroups) && !Fates.areCertain(wiring, clients);
-        enumerator = new Enumerator(layout, store, items);
+        SeenStamps stamps = new SeenStamps(wiring, items, clients);
+        enumerator = new Enumerator(layout, store, items, stamps);
         foresight = new Foresight(layout, schedule);
         Context context = new Context(layout, schedule, enumerator, wiring.has(Values::makes));
         options = new Options(layout, store, schedule, enumerator, foresight, context);
-        options.incomplete = !tickets.areAllPlaced();
+        options.incomplete = !tickets.areAllPlaced() || !stamps.areAllPlaced();
         rest = drained ? new Rest(layout, store, schedule, enumerator, options) : null;
     }
 

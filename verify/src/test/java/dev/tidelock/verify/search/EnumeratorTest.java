@@ -97,7 +97,8 @@ class EnumeratorTest {
         layout.regions.forEach(region -> region.lossy = true);
         Schedule schedule = new Schedule(
                 wiring, requests.keySet().stream().map(op -> op.client).toList(), Long.MIN_VALUE);
-        Enumerator enumerator = new Enumerator(layout, new Store(wiring, items), items);
+        Enumerator enumerator =
+                new Enumerator(layout, new Store(wiring, items), items, new SeenStamps(wiring, items, List.of()));
         List<Move> moves = new ArrayList<>();
         for (int region = 0; region < wiring.regionCount(); region++) {
             enumerator.visit(

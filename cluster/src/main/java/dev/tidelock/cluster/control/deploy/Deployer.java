@@ -106,6 +106,7 @@ public final class Deployer {
             Optional<List<String>> made = attempt.earlierWork();
             return reply(request, running.layout(), made.isPresent(), true, made.orElse(List.of()));
         }
+        Refusals.requireLevel(name, request.connector(), writer.committed().level());
         List<Found> stocks = running == null ? null : glance(request, running.layout());
         // A backlog is not copied merely to even out the shards.
         List<Integer> withBacklogs = Stream.ofNullable(stocks)

@@ -1,7 +1,9 @@
 package dev.tidelock.cluster.control.rollout;
 
+import com.google.common.base.Ascii;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.control.carry.Inheritance;
+import dev.tidelock.model.Connector;
 import dev.tidelock.net.Levels;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -18,6 +20,21 @@ public final class Refusals {
 
     public static ClusterException cannotMove(String name, ClusterException cause) {
         return of(name + " cannot be moved now", List.of(String.valueOf(cause.getMessage())), "it runs where it did");
+    }
+
+    /** Servers of an earlier release could not read the connector. */
+    public static void requireLevel(String name, Connector connector, int level) {
+        List<String> later = connector.channels().stream()
+                .filter(channel -> channel.primitive().level() > level)
+                .map(channel ->
+                        Ascii.toLowerCase(channel.primitive().getClass().getSimpleName()) + " at " + channel.origin())
+                .toList();
+        if (!later.isEmpty()) {
+            throw of(
+                    name + " has components that this cluster's formats lack",
+                    later,
+                    "bring all servers to this release, and run `tidelock upgrade --finish`");
+        }
     }
 
     /** Until every server reads logged {@link Heirs}, one of release 0.5.0 may take a change over and judge it again. */
