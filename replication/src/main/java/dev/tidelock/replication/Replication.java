@@ -38,6 +38,12 @@ public interface Replication extends AutoCloseable {
     void setClusterId(String clusterId);
 
     /**
+     * Says that no server runs a release before 0.6.0, or ever will again. Those win elections on votes that nobody has confirmed, so
+     * until this is called a copy that starts needs every other, however many there are.
+     */
+    void assumeConfirmedVotes();
+
+    /**
      * Moves the stored copies of the present cluster to a new one, and accepts their files though they were put back. No group
      * may be running. After a crash, name the old cluster and call it again before starting any.
      */

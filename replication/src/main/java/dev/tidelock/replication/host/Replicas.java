@@ -40,6 +40,7 @@ public final class Replicas implements Replication {
     private final Map<String, Custody> witnessed = new HashMap<>();
 
     private volatile String clusterId = "";
+    private volatile boolean votesAreConfirmed;
 
     // Guarded by this.
     private int started;
@@ -113,6 +114,11 @@ public final class Replicas implements Replication {
     }
 
     @Override
+    public void assumeConfirmedVotes() {
+        votesAreConfirmed = true;
+    }
+
+    @Override
     public synchronized void adopt(String newClusterId) throws IOException {
         checkState(running.isEmpty(), "%s are running", running.keySet());
         for (String groupId : storedGroups()) {
@@ -134,7 +140,7 @@ public final class Replicas implements Replication {
         checkState(!running.containsKey(groupId), "%s is already running", groupId);
         GroupSender groupSender = post(groupId, started++);
         var replica = new Replica(
-                new Setting(environment, groupSender, folder, options, machine, hadRecords, () -> clusterId),
+                new Setting(environment, groupSender, folder, options, machine, hadRecords, () -> clusterId, () -> votesAreConfirmed),
                 members.stream().distinct().toList(),
                 stopped -> running.remove(groupId, stopped));
         running.put(groupId, replica);

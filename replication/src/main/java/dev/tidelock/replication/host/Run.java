@@ -284,6 +284,11 @@ final class Run implements Host {
     }
 
     @Override
+    public boolean allConfirmVotes() {
+        return setting.votesAreConfirmed.getAsBoolean();
+    }
+
+    @Override
     public List<String> witnesses(String partner, String third) {
         return setting.environment.witnesses().beside(partner, third);
     }

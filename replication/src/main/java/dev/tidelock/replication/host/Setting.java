@@ -23,6 +23,8 @@ final class Setting {
     /** Empty while it is not known. */
     final Supplier<String> clusterId;
 
+    final BooleanSupplier votesAreConfirmed;
+
     /** Makes every call of the state machine, and of the records' completions. */
     final Executor machineStrand;
 
@@ -41,7 +43,8 @@ final class Setting {
             ReplicationOptions options,
             StateMachine machine,
             BooleanSupplier hadRecords,
-            Supplier<String> clusterId) {
+            Supplier<String> clusterId,
+            BooleanSupplier votesAreConfirmed) {
         this.environment = environment;
         this.groupSender = groupSender;
         this.directory = directory;
@@ -49,6 +52,7 @@ final class Setting {
         this.machine = machine;
         this.hadRecords = hadRecords;
         this.clusterId = clusterId;
+        this.votesAreConfirmed = votesAreConfirmed;
         loop = environment.messenger().loop();
         self = environment.messenger().serverId();
         groupId = groupSender.groupId;

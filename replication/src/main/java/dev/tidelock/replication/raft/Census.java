@@ -206,6 +206,29 @@ final class Census {
     }
 
     /**
+     * Whether the pass may end although some are {@link #missing}: whatever a majority has saved, one of the others that have
+     * answered has saved too. That holds with one bad disk, so with signs of a second it takes everyone.
+     */
+    boolean canSpareTheSilent() {
+        Members members = newest().members();
+        long bad = members.all().stream()
+                .map(answers::get)
+                .filter(answer -> answer != null
+                        && (!answer.isIntact() || answer.position().equals(Position.EMPTY)))
+                .count();
+        return members.isWide()
+                && !forced
+                && !forked
+                && bad <= 1
+                && members.meetsEveryMajority(server -> !server.equals(self) && answers.containsKey(server));
+    }
+
+    /** Whether the leader of the highest term is among those that have answered. */
+    boolean hasHeardLeader() {
+        return answers.values().stream().anyMatch(answer -> answer.leads() && answer.term() == highestTerm());
+    }
+
+    /**
      * Everyone who may hold a vote that this copy has forgotten. A server that has left can still win an election
      * until half of the members have logged its leaving, so until then it is asked too. It may say that it runs no copy:
      * then its campaigns are over, and whatever it won or committed is known to a majority of the members.
@@ -236,7 +259,7 @@ final class Census {
         return members.outgoing().isEmpty()
                 && !established.contains(self)
                 && 2 * silent(established).size() < established.size()
-                && answers.values().stream().anyMatch(answer -> answer.leads() && answer.term() == highestTerm());
+                && hasHeardLeader();
     }
 
     private List<String> silent(Collection<String> servers) {

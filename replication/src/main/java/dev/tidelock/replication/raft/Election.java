@@ -3,9 +3,9 @@ package dev.tidelock.replication.raft;
 import dev.tidelock.replication.raft.Message.Ballot;
 import dev.tidelock.replication.raft.Message.VoteRequest;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy asks for pre-votes as soon as it has no leader. That cannot unseat a healthy one, since a copy that still
  * has it refuses. Instead of random waits, split votes are avoided by giving way: a copy that has granted a pre-vote
  * holds back, and of two that asked at once, the one with the greater id drops its own campaign.
+ *
+ * <p>Among {@linkplain Members#isWide more than three}, a voter may pass the {@link Gate} without hearing the candidate, and so forget
+ * its vote. A candidate that has a majority therefore asks again, and leads only if those voters confirm their votes without having
+ * restarted. The votes were then all on disk at one moment, so every later start hears of the term.
  */
 final class Election {
     private static final long GIVING_WAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -29,10 +33,25 @@ final class Election {
     /** The survivors that an operator names skip this many terms, since others may remember those of the lost copies. */
     private static final long TERMS_SKIPPED_BY_SURVIVORS = 10_000;
 
-    private record Campaign(boolean pre, long nonce, Set<String> grants) {}
+    private enum Round {
+        PRE_VOTES,
+        VOTES,
+        CONFIRMATIONS
+    }
+
+    /**
+     * @param grants by voter, its run
+     * @param toConfirm the grants of the round before, if they are being confirmed
+     */
+    private record Campaign(Round round, long nonce, Map<String, Long> grants, Map<String, Long> toConfirm) {
+        boolean pre() {
+            return round == Round.PRE_VOTES;
+        }
+    }
 
     private final Raft raft;
     private final Host host;
+    private final long run;
     private final Map<String, Long> mayGiveWayAgainNanos = new HashMap<>();
     private @Nullable Campaign campaign;
     private long dueNanos;
@@ -48,6 +67,7 @@ final class Election {
     Election(Raft raft) {
         this.raft = raft;
         this.host = raft.host;
+        run = host.randomLong();
     }
 
     long dueNanos() {
@@ -101,22 +121,33 @@ final class Election {
             return;
         }
         if (campaign == null || !campaign.pre()) {
-            campaign = new Campaign(true, host.randomLong(), new HashSet<>());
+            campaign = begin(Round.PRE_VOTES, Map.of());
         }
         canvass(campaign);
-        count(campaign, raft.self);
+        count(campaign, raft.self, run);
     }
 
     /** The others' votes are asked for while its own is being saved. */
     void askForVotes() {
         long earliest = raft.plan.forced() ? raft.gate.spentTerm() + TERMS_SKIPPED_BY_SURVIVORS : 0;
         raft.enterTerm(Math.max(raft.term() + 1, earliest), raft.self);
-        var begun = new Campaign(false, host.randomLong(), new HashSet<>());
+        var begun = begin(Round.VOTES, Map.of());
         campaign = begun;
         awaitWinner();
         candidacyNanos = Math.min(2 * candidacyNanos, LAST_CANDIDACY_NANOS);
         canvass(begun);
-        raft.writes.afterSaved(() -> count(begun, raft.self));
+        raft.writes.afterSaved(() -> count(begun, raft.self, run));
+    }
+
+    private void askForConfirmations(Campaign won) {
+        Campaign begun = begin(Round.CONFIRMATIONS, won.grants());
+        campaign = begun;
+        canvass(begun);
+        count(begun, raft.self, run);
+    }
+
+    private Campaign begin(Round round, Map<String, Long> toConfirm) {
+        return new Campaign(round, host.randomLong(), new HashMap<>(), toConfirm);
     }
 
     private void canvass(Campaign running) {
@@ -126,19 +157,28 @@ final class Election {
 
     void hear(String from, Ballot ballot) {
         if (campaign != null && ballot.nonce() == campaign.nonce() && ballot.granted()) {
-            count(campaign, from);
+            if (raft.log.members().isWide()) {
+                // They may have passed their gates without this copy.
+                raft.restarted.addAll(ballot.restarted());
+            }
+            count(campaign, from, ballot.run());
         }
     }
 
-    private void count(Campaign running, String voter) {
+    private void count(Campaign running, String voter, long voterRun) {
         if (campaign == null || campaign.nonce() != running.nonce()) {
             return;
         }
-        Set<String> grants = running.grants();
-        grants.add(voter);
-        if (grants.contains(raft.self) && raft.log.members().isQuorum(grants::contains) && raft.mayWin(running.pre())) {
+        Map<String, Long> grants = running.grants();
+        if (running.round() != Round.CONFIRMATIONS || Objects.equals(running.toConfirm().get(voter), voterRun)) {
+            grants.put(voter, voterRun);
+        }
+        Members members = raft.log.members();
+        if (grants.containsKey(raft.self) && members.isQuorum(grants::containsKey) && raft.mayWin(running.pre())) {
             if (running.pre()) {
                 askForVotes();
+            } else if (running.round() == Round.VOTES && members.isWide()) {
+                askForConfirmations(running);
             } else {
                 raft.lead();
             }
@@ -148,7 +188,9 @@ final class Election {
     /** For a candidate that may be in any term, and need not be a member as far as this log knows. */
     void preVote(String candidate, VoteRequest request) {
         long now = host.nowNanos();
-        boolean vacant = raft.leader() == null && now >= awaitsWinnerUntilNanos;
+        // Among more than three, a vote can be split with voters on both sides. They need not wait for one that has given up.
+        boolean givenUp = request.term() == raft.term() && candidate.equals(raft.votedFor());
+        boolean vacant = raft.leader() == null && (now >= awaitsWinnerUntilNanos || givenUp);
         boolean granted = vacant && request.term() >= raft.term() && isFit(request.term() + 1, request.last());
         host.send(candidate, new Ballot(Math.max(raft.term(), request.term()), request.nonce(), granted));
         // Not every time: a candidate that can send but not receive would hold everyone back for good.
@@ -170,7 +212,9 @@ final class Election {
         boolean granted = (raft.votedFor().isEmpty() || raft.votedFor().equals(candidate))
                 && isFit(request.term(), request.last());
         if (granted) {
-            raft.enterTerm(request.term(), candidate);
+            if (raft.votedFor().isEmpty()) {
+                raft.enterTerm(request.term(), candidate);
+            }
             campaign = null;
             awaitWinner();
         } else if (campaign != null && !campaign.pre()) {
@@ -178,7 +222,7 @@ final class Election {
             awaitsWinnerUntilNanos = 0;
             dueNanos = host.nowNanos() + (outranks(candidate, request.last()) ? 2 : 1) * GIVING_WAY_NANOS;
         }
-        var ballot = new Ballot(raft.term(), request.nonce(), granted);
+        var ballot = new Ballot(raft.term(), request.nonce(), granted, run, List.copyOf(raft.restarted));
         raft.writes.afterSaved(() -> host.send(candidate, ballot));
     }
 

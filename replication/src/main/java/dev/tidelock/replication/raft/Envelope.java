@@ -24,14 +24,17 @@ import dev.tidelock.replication.raft.Message.Saved;
 import dev.tidelock.replication.raft.Message.VoteRequest;
 import dev.tidelock.replication.raft.Message.Vouch;
 import dev.tidelock.replication.storage.Entry;
+import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message and its group, on the wire: the length of the head, the head with every field, and then the payloads.
- * Those are copied neither on the way out nor on the way in.
+ * Those are copied neither on the way out nor on the way in. A field may be added at the end of a head, where earlier releases
+ * pass over it, and reads as 0 in their messages.
  */
 public record Envelope(String groupId, Message message) {
     public ByteString encode() {
@@ -53,14 +56,14 @@ public record Envelope(String groupId, Message message) {
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
-            case Ballot m -> out.kind('b').numbers(m.term(), m.nonce()).flag(m.granted());
+            case Ballot m -> out.kind('b').numbers(m.term(), m.nonce()).flag(m.granted()).numbers(m.run()).texts(m.restarted());
             case Pair m -> out.kind('P').numbers(m.term());
             case Lodge m -> out.kind('L').numbers(m.ticket()).promise(m.promise());
             case Lodged m -> out.kind('l').numbers(m.promiseId(), m.ticket()).flag(m.taken());
             case Revoke m -> out.kind('K').numbers(m.nonce());
             case Revoked m -> out.kind('k').numbers(m.nonce());
             case Vouch m -> out.kind('V').numbers(m.nonce()).promise(m.promise());
-            case Question m -> out.kind('q').numbers(m.nonce()).flag(m.voids()).numbers(m.keptPromiseId());
+            case Question m -> out.kind('q').numbers(m.nonce()).flag(m.voids()).numbers(m.keptPromiseId(), m.fence());
             case Reply m -> out.kind('y').numbers(m.nonce()).answer(m.answer());
             case Absent m -> out.kind('x').numbers(m.nonce()).text(m.reason());
             case Fetch m -> out.kind('f').numbers(m.transfer(), m.offset());
@@ -88,14 +91,14 @@ public record Envelope(String groupId, Message message) {
             case 'o' -> new Offer(in.readLong(), reader.position(), reader.history());
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
-            case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean());
+            case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean(), reader.added(), reader.addedTexts());
             case 'P' -> new Pair(in.readLong());
             case 'L' -> new Lodge(in.readLong(), reader.promise());
             case 'l' -> new Lodged(in.readLong(), in.readLong(), in.readBoolean());
             case 'K' -> new Revoke(in.readLong());
             case 'k' -> new Revoked(in.readLong());
             case 'V' -> new Vouch(in.readLong(), reader.promise());
-            case 'q' -> new Question(in.readLong(), in.readBoolean(), in.readLong());
+            case 'q' -> new Question(in.readLong(), in.readBoolean(), in.readLong(), reader.added());
             case 'y' -> new Reply(in.readLong(), reader.answer());
             case 'x' -> new Absent(in.readLong(), in.readUTF());
             case 'f' -> new Fetch(in.readLong(), in.readLong());
@@ -130,6 +133,11 @@ public record Envelope(String groupId, Message message) {
         Writer text(String text) {
             head.writeUTF(text);
             return this;
+        }
+
+        void texts(List<String> texts) {
+            numbers(texts.size());
+            texts.forEach(this::text);
         }
 
         Writer position(Position position) {
@@ -183,11 +191,22 @@ public record Envelope(String groupId, Message message) {
 
     private static final class Reader {
         final ByteArrayDataInput head;
+        private final ByteArrayInputStream unread;
         private final ByteBuffer payloads;
 
         Reader(byte[] bytes) {
-            head = ByteStreams.newDataInput(bytes);
-            payloads = ByteBuffer.wrap(bytes).position(head.readInt());
+            payloads = ByteBuffer.wrap(bytes);
+            payloads.position(payloads.getInt());
+            unread = new ByteArrayInputStream(bytes, Integer.BYTES, payloads.position() - Integer.BYTES);
+            head = ByteStreams.newDataInput(unread);
+        }
+
+        long added() {
+            return unread.available() > 0 ? head.readLong() : 0;
+        }
+
+        List<String> addedTexts() {
+            return Stream.generate(head::readUTF).limit(added()).toList();
         }
 
         Position position() {

@@ -36,10 +36,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy whose {@link Promise} still stands need not hear from the third. It goes on keeping that promise, which so
  * serves the next start too.
+ *
+ * <p>Among {@linkplain Members#isWide more than three}, a pass may {@linkplain Census#canSpareTheSilent spare the silent}. One
+ * of those may still hold a reply that this copy has forgotten, and go on to count it. A forgotten vote is harmless, since the
+ * {@link Election} has each confirmed. A forgotten acknowledgement is harmless if its leader has answered the first pass, whose
+ * log is then within the floor. Otherwise the second pass is a <i>fence</i>: each copy leaves the highest term heard before it
+ * answers, so no leader that this copy has ever acknowledged can commit more than the answers show.
  */
 final class Gate {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Hearing all is better: it deposes no leader, and can show more than one bad disk. */
+    private static final long SPARING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Raft raft;
     private final Host host;
@@ -61,6 +70,16 @@ final class Gate {
     private @Nullable Census firstPass;
     private @Nullable Census pass;
     private long nonce;
+
+    /** When it may begin to spare the silent. */
+    private long sparingFromNanos = Long.MAX_VALUE;
+
+    /** In a second pass, the term that each copy must reach before it answers, or 0. */
+    private long fence;
+
+    /** One fence in a run is enough. More would keep ending the elections that this copy waits for. */
+    private boolean hasFenced;
+
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long askAtNanos;
 
@@ -98,9 +117,10 @@ final class Gate {
         if (pass == null) {
             pass = new Census(raft.self, raft.answer(), raft.plan.members(), raft.plan.forced());
             nonce = host.randomLong();
+            sparingFromNanos = Math.min(sparingFromNanos, host.nowNanos() + SPARING_NANOS);
         }
         var question = new Message.Question(
-                nonce, firstPass != null && !open, inherited().map(Promise::id).orElse(0L));
+                nonce, firstPass != null && !open, inherited().map(Promise::id).orElse(0L), fence);
         Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, question));
         List.copyOf(vouched.values()).forEach(this::askWitness);
         review(pass);
@@ -118,6 +138,8 @@ final class Gate {
         stop = null;
         firstPass = null;
         pass = null;
+        fence = 0;
+        sparingFromNanos = Long.MAX_VALUE;
     }
 
     void hear(String from, Message.Reply reply) {
@@ -149,7 +171,7 @@ final class Gate {
 
     private void askWitness(Promise promise) {
         if (firstPass == null && !promise.witness().isEmpty() && !vouched.containsKey(promise.witness())) {
-            host.send(promise.witness(), new Message.Question(nonce, false, 0));
+            host.send(promise.witness(), new Message.Question(nonce, false, 0, 0));
         }
     }
 
@@ -173,13 +195,21 @@ final class Gate {
             conclude(census);
         } else if (census.waitsInVain()) {
             stop = Stop.BEHIND;
+        } else if (maySpareTheSilent(census)) {
+            conclude(census);
         }
+    }
+
+    private boolean maySpareTheSilent(Census census) {
+        return host.nowNanos() >= sparingFromNanos && host.allConfirmVotes() && census.canSpareTheSilent();
     }
 
     private void conclude(Census census) {
         Census first = firstPass;
         firstPass = null;
         pass = null;
+        hasFenced |= fence > 0;
+        fence = 0;
         whySilent.clear();
         Optional<Stop> found = census.stop(first == null ? Position.EMPTY : first.committed());
         boolean confirmed = stopSuspected;
@@ -193,6 +223,9 @@ final class Gate {
             stop = confirmed ? found.get() : stop;
         } else if (first == null) {
             firstPass = census;
+            if (!census.missing().isEmpty() && !census.hasHeardLeader() && !hasFenced) {
+                fence = census.highestTerm() + 1;
+            }
             ask();
         } else {
             stop = null;

@@ -33,6 +33,9 @@ public interface Host {
     /** Whether something beside the copies says that the group has held records. */
     boolean hadRecords();
 
+    /** See {@link dev.tidelock.replication.Replication#assumeConfirmedVotes}. */
+    boolean allConfirmVotes();
+
     /** See {@link dev.tidelock.replication.Witnesses#beside}. */
     List<String> witnesses(String partner, String third);
 

@@ -39,6 +39,17 @@ public record Members(List<String> current, List<String> outgoing) {
         return !outgoing.isEmpty();
     }
 
+    /** Whether a list has more than three servers, so that a copy may start while some are silent. See {@link Gate}. */
+    public boolean isWide() {
+        return current.size() > 3 || outgoing.size() > 3;
+    }
+
+    /** Whether some of these servers are in every majority of the members, and in every one of the outgoing. */
+    boolean meetsEveryMajority(Predicate<String> among) {
+        return Stream.of(current, outgoing)
+                .allMatch(list -> 2 * list.stream().filter(among).count() >= list.size());
+    }
+
     boolean isQuorum(Predicate<String> agrees) {
         return reachedByQuorum(server -> agrees.test(server) ? 1 : 0) > 0;
     }

@@ -44,7 +44,16 @@ public sealed interface Message {
      */
     record VoteRequest(long term, boolean pre, Position last, long nonce) implements InTerm {}
 
-    record Ballot(long term, long nonce, boolean granted) implements InTerm {}
+    /**
+     * @param run is drawn at each start of the voter
+     * @param restarted the copies that the voter has seen start since it last knew the group to work
+     */
+    record Ballot(long term, long nonce, boolean granted, long run, List<String> restarted) implements InTerm {
+        /** For all but a vote. */
+        Ballot(long term, long nonce, boolean granted) {
+            this(term, nonce, granted, 0, List.of());
+        }
+    }
 
     /** The leader has no other follower, so this one should {@linkplain Pairing promise} to deal only with it. */
     record Pair(long term) implements InTerm {}
@@ -70,8 +79,9 @@ public sealed interface Message {
      *
      * @param voids whether the receiver must forget any promise of the asker's but the one that is kept
      * @param keptPromiseId the promise that the asker will go on keeping, or 0
+     * @param fence a term that the receiver must have reached before it answers, or 0
      */
-    record Question(long nonce, boolean voids, long keptPromiseId) implements Message {}
+    record Question(long nonce, boolean voids, long keptPromiseId, long fence) implements Message {}
 
     record Reply(long nonce, Answer answer) implements Message {}
 

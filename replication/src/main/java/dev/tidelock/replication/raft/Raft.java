@@ -16,7 +16,7 @@ import dev.tidelock.replication.raft.Message.Resign;
 import dev.tidelock.replication.raft.Message.Saved;
 import dev.tidelock.replication.raft.Message.VoteRequest;
 import dev.tidelock.replication.storage.Entry;
-import java.util.HashSet;
+import java.util.TreeSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -63,7 +63,7 @@ public final class Raft {
     private final Fingerprints fingerprints;
 
     /** The copies, this one included, that have started since this one last knew the group to work. */
-    private final Set<String> restarted = new HashSet<>();
+    final Set<String> restarted = new TreeSet<>();
 
     private long restartTerm;
 
@@ -301,6 +301,9 @@ public final class Raft {
             case Message.Promising _ -> pairing.hear(from, message);
             case InTerm inTerm when !pairing.admits(from, inTerm) -> pairing.turnAway(from, inTerm);
             case Question question -> {
+                if (question.fence() > term) {
+                    enterTerm(question.fence(), "");
+                }
                 var reply = new Reply(question.nonce(), answer());
                 writes.afterSaved(() -> host.send(from, reply));
             }

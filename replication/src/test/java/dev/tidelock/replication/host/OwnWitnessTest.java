@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class OwnWitnessTest {
     private static final Promise PROMISE =
             new Promise(7, "a", "b", 3, new Position(3, 9), Members.of(List.of("a", "b", "c")));
-    private static final Message QUESTION = new Message.Question(1, false, 0);
+    private static final Message QUESTION = new Message.Question(1, false, 0, 0);
 
     private byte[] kept = {};
     private boolean failing;

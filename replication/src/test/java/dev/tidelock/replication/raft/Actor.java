@@ -178,6 +178,11 @@ final class Actor implements Host {
     }
 
     @Override
+    public boolean allConfirmVotes() {
+        return true;
+    }
+
+    @Override
     public boolean hadRecords() {
         return false;
     }

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 enum Invariant {
     /** No two copies send entries, or are told that they lead, in one term. */
     ONE_LEADER_A_TERM,
-    /** No copy votes for two candidates that are both still running in one term, whatever befell its disk. */
+    /** No copy votes for two candidates that are both still running in one term, whatever befell its disk. Among more than three, that is so of confirmed votes. */
     ONE_VOTE_A_TERM,
-    /** A leader has votes for its present campaign from a majority, and during a change from one of each list. */
+    /** A leader has votes for its present campaign from a majority, and during a change from one of each list. Among more than three, they are confirmed. */
     ELECTED_BY_A_MAJORITY,
     /** A leader moves its commit index only to an entry of its own term. */
     COMMITS_ONLY_ITS_OWN_TERM,

@@ -11,6 +11,7 @@ final class Mix {
     /** No group ever has fewer copies. A lone one cannot outlive its disk. */
     final int fewestCopies;
 
+    final int usualCopies;
     final boolean regroups;
     final boolean handsOver;
     final boolean badDisks;
@@ -33,9 +34,10 @@ final class Mix {
     final ReplicationOptions options;
 
     Mix(World world) {
-        servers = world.pick(List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5));
+        servers = world.pick(List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7));
         groups = world.pick(List.of(1, 1, 1, 2, 3));
         fewestCopies = Math.min(servers, world.pick(List.of(1, 2, 3, 3, 3)));
+        usualCopies = servers >= 5 ? world.pick(List.of(3, 5)) : 3;
         regroups = world.chance(0.5);
         handsOver = world.chance(0.5);
         badDisks = fewestCopies > 1 && world.chance(0.6);

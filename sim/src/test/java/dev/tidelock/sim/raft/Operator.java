@@ -71,7 +71,7 @@ final class Operator {
         others.remove(included);
         Collections.shuffle(others, world.random);
         others.addFirst(included);
-        int count = world.chance(0.5) ? 3 : world.random.nextInt(1, 6);
+        int count = world.chance(0.5) ? world.mix.usualCopies : world.random.nextInt(1, 6);
         return List.copyOf(others.subList(0, Math.clamp(count, world.mix.fewestCopies, others.size())));
     }
 

@@ -90,7 +90,12 @@ final class Rollbacks {
             evident += how == Replacement.OLD_FILES || how == Replacement.FOREIGN ? 1 : 0;
             hiddenFork |= how == Replacement.OLD_BLOCKS && !group.referee.includes(before, backup.state());
         }
-        restarted.forEach(this::startSoon);
+        if (count > 1 && count == members.size() - 1 && members.size() > 3 && !members.getLast().isUp()) {
+            // Otherwise it would be the one that is spared, and no other has a sign of the loss.
+            members.getLast().start();
+            world.clock.runFor(LASTING_NANOS / 3);
+        }
+        restarted.stream().filter(server -> !server.isUp()).forEach(this::startSoon);
         if (2 * evident > members.size()) {
             return Expectation.STOPS;
         } else if (count == members.size()) {

@@ -20,7 +20,14 @@ import java.util.TreeMap;
 
 /** Judges one group's elections and commits by its messages, which show a broken rule long before it costs a record. */
 final class Scrutineer {
-    private record Campaign(Server candidate, long term, Set<String> voters) {}
+    private record Vote(String voter, long run) {}
+
+    /** @param confirmers those that have given their vote again in one run, when asked with another nonce than the first */
+    private record Campaign(Server candidate, long term, long nonce, Set<Vote> votes, Set<String> confirmers) {
+        boolean hasVoteOf(String voter) {
+            return votes.stream().anyMatch(vote -> vote.voter().equals(voter));
+        }
+    }
 
     /** Where a leader's log ended when it was elected, and how much of it was known to be committed. */
     private record Inheritance(long lastIndex, long commitIndex) {}
@@ -39,6 +46,9 @@ final class Scrutineer {
     /** A snapshot may arrive when they lead, and commit entries of earlier terms. */
     private final Set<Server> fetchers = new HashSet<>();
 
+    /** Whether the group has had more than three members. A vote that is not confirmed may then be forgotten. */
+    private boolean wasWide;
+
     Scrutineer(World world) {
         this.world = world;
     }
@@ -54,16 +64,22 @@ final class Scrutineer {
             case Message.Ballot ballot when ballot.granted() -> grants(from, ballot);
             case Message.VoteRequest request
             when !request.pre() -> {
-                running.put(
-                        from,
-                        campaignsByNonce.computeIfAbsent(
-                                request.nonce(), _ -> new Campaign(from, request.term(), new HashSet<>())));
-                world.moment("votes are asked for", from);
+                Campaign campaign = campaignsByNonce.computeIfAbsent(request.nonce(), _ -> campaignOf(from, request));
+                running.put(from, campaign);
+                world.moment(campaign.nonce() == request.nonce() ? "votes are asked for" : "votes are to be confirmed", from);
             }
-            case Message.Question _ -> running.remove(from);
+            case Message.Question question -> {
+                running.remove(from);
+                if (question.fence() > 0) {
+                    world.moment("term is fenced", from);
+                }
+            }
             case Message.Saved _ -> world.moment("entries are acknowledged", from);
             case Message.Mismatch _ -> world.moment("logs differ", from);
-            case Message.Reply _ -> world.moment("gate is answered", from);
+            case Message.Reply reply -> {
+                wasWide |= reply.answer().members().isWide();
+                world.moment("gate is answered", from);
+            }
             case Message.Lodged lodged when lodged.taken() -> world.moment("promise is lodged", from);
             case Message.Vouch _ -> world.moment("promise is vouched for", from);
             case Message.Revoked _ -> world.moment("promise is revoked", from);
@@ -76,19 +92,32 @@ final class Scrutineer {
         }
     }
 
+    private Campaign campaignOf(Server candidate, Message.VoteRequest request) {
+        Campaign earlier = running.get(candidate);
+        return earlier != null && earlier.term() == request.term()
+                ? earlier
+                : new Campaign(candidate, request.term(), request.nonce(), new HashSet<>(), new HashSet<>());
+    }
+
     private void grants(Server voter, Message.Ballot ballot) {
         Campaign campaign = campaignsByNonce.get(ballot.nonce());
+        var vote = new Vote(voter.id, ballot.run());
         if (campaign != null) {
             for (Campaign rival : running.values()) {
-                boolean backed =
-                        rival.voters().contains(voter.id) || rival.candidate().equals(voter);
+                boolean backed = rival.candidate().equals(voter)
+                        || rival.votes().contains(vote)
+                        || (wasWide ? rival.confirmers().contains(voter.id) : rival.hasVoteOf(voter.id));
                 ONE_VOTE_A_TERM.require(
                         !backed || rival.term() != campaign.term() || rival.equals(campaign),
                         "%s votes twice in term %d",
                         voter,
                         campaign.term());
             }
-            campaign.voters().add(voter.id);
+            if (ballot.nonce() == campaign.nonce()) {
+                campaign.votes().add(vote);
+            } else if (campaign.votes().contains(vote)) {
+                campaign.confirmers().add(voter.id);
+            }
         }
         world.moment(campaign == null ? "pre-vote is granted" : "vote is granted", voter);
     }
@@ -97,6 +126,9 @@ final class Scrutineer {
         long term = append.term();
         boolean first = !leaders.containsKey(term);
         leads(from, term);
+        append.entries().stream()
+                .filter(Entry::membership)
+                .forEach(entry -> wasWide |= Members.ofPayload(entry.payload()).isWide());
         Inheritance start = inherited.get(term);
         if (first && append.previous().term() < term) {
             isElected(from, append);
@@ -121,8 +153,10 @@ final class Scrutineer {
                 last.compareTo(needed) >= 0, "%s is elected at %s, below %s", leader, last, needed);
 
         Campaign won = running.get(leader);
-        Set<String> voters = won == null ? Set.of() : won.voters();
         Members members = Members.ofPayload(append.entries().getFirst().payload());
+        List<String> voters = members.all().stream()
+                .filter(id -> won != null && (members.isWide() ? won.confirmers().contains(id) : won.hasVoteOf(id)))
+                .toList();
         for (List<String> list : List.of(members.current(), members.outgoing())) {
             long votes = list.stream()
                     .filter(id -> id.equals(leader.id) || voters.contains(id))
