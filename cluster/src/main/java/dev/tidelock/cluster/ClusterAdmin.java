@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -65,6 +66,8 @@ public interface ClusterAdmin {
     Top.Reply top(Top request, Predicate<String> visible);
 
     Balance.Reply balance(Balance request);
+
+    CopyCount.Reply copies(CopyCount request);
 
     Why.Reply why(Why request);
 

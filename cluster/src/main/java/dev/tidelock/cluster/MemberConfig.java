@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     in; the same on every server. Put them at different sites. One founds only a cluster of itself.
  * @param expectedServers a new cluster makes its shards once this many servers have joined, so that every copy is
  *     placed right the first time; 0 means the founders
+ * @param copies how many a new cluster has; one that exists has its own number
  * @param proxy an HTTP CONNECT proxy through which to dial other servers
  */
 public record MemberConfig(
@@ -24,6 +25,7 @@ public record MemberConfig(
         InetSocketAddress listen,
         List<String> founders,
         int expectedServers,
+        int copies,
         TransportOptions.@Nullable Tls tls,
         @Nullable InetSocketAddress proxy,
         Timing timing) {

@@ -105,7 +105,7 @@ final class TestCluster implements AutoCloseable {
         String site = sites.getOrDefault(id, id.substring(0, 1));
         Server self = new Server(id, site, machine, "grpc-" + id, "http-" + id, peer(id), dash < 0 ? 0 : 0.5);
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), Objects.requireNonNull(ports.get(id)));
-        return new MemberConfig(self, folder, listen, founders, expected, null, null, timing);
+        return new MemberConfig(self, folder, listen, founders, expected, 3, null, null, timing);
     }
 
     /** Changes the command line of every later start. */

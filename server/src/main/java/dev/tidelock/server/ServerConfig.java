@@ -2,6 +2,7 @@ package dev.tidelock.server;
 
 import com.google.common.net.HostAndPort;
 import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.catalog.Shard;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ public record ServerConfig(
         String advertisedHost,
         List<String> seeds,
         int expectedServers,
+        int copies,
         Duration replaceAfter,
         @Nullable HostAndPort proxy,
         @Nullable Path credentials) {
@@ -58,6 +60,7 @@ public record ServerConfig(
         private @Nullable String advertisedHost;
         private List<String> seeds = List.of();
         private int expectedServers;
+        private int copies = Shard.COPIES;
         private @Nullable Duration replaceAfter;
         private @Nullable String proxy;
         private @Nullable Path credentials;
@@ -130,6 +133,12 @@ public record ServerConfig(
             return this;
         }
 
+        /** How many copies a new cluster has, 3 or 5. Default: 3. */
+        public Builder copies(int copies) {
+            this.copies = copies;
+            return this;
+        }
+
         /** How long a server may stay away before its copies are made again elsewhere. Default: a minute. */
         public Builder replaceAfter(@Nullable Duration replaceAfter) {
             this.replaceAfter = replaceAfter;
@@ -149,6 +158,11 @@ public record ServerConfig(
         }
 
         public ServerConfig build() {
+            if (!Shard.isCopyCount(copies)) {
+                throw new IllegalArgumentException("--copies is " + copies + ", but must be 3 or 5");
+            } else if (copies == Shard.MOST_COPIES && seeds.size() < 2) {
+                throw new IllegalArgumentException("--copies 5 needs five machines, so name three of them in --seeds");
+            }
             HostAndPort grpc = parse(Objects.requireNonNullElse(listen, "127.0.0.1:" + DEFAULT_PORT));
             return new ServerConfig(
                     id,
@@ -162,6 +176,7 @@ public record ServerConfig(
                     Objects.requireNonNullElse(advertisedHost, grpc.getHost()),
                     seeds.stream().map(seed -> parse(seed).toString()).toList(),
                     expectedServers,
+                    copies,
                     Objects.requireNonNullElse(replaceAfter, MemberConfig.Timing.DEFAULT.replaceAfter()),
                     proxy == null ? null : parse(proxy),
                     credentials);

@@ -264,6 +264,7 @@ public final class TidelockServer implements AutoCloseable {
                 addresses.peer(),
                 config.seeds().isEmpty() ? List.of(self.peer()) : config.seeds(),
                 config.expectedServers(),
+                config.copies(),
                 certificate == null ? null : certificate.forPeers(),
                 config.proxy() == null ? null : Addresses.resolve(config.proxy()),
                 MemberConfig.Timing.DEFAULT.withReplaceAfter(config.replaceAfter()));

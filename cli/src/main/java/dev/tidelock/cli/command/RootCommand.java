@@ -59,6 +59,7 @@ public final class RootCommand {
             BackupCommand.class,
             RestoreCommand.class,
             BalancerCommand.class,
+            CopiesCommand.class,
             DemoteCommand.class,
             UpgradeCommand.class,
             DrainCommand.class,

@@ -92,6 +92,13 @@ final class ServerCommand implements Callable<Integer> {
     int expectedServers;
 
     @Option(
+            names = "--copies",
+            paramLabel = "3|5",
+            description = "How many copies a new cluster has; the same on every seed. `tidelock copies` converts one that"
+                    + " exists. Default: 3")
+    int copies = 3;
+
+    @Option(
             names = "--replace-after",
             paramLabel = "TIME",
             description = "How long a server may stay away before its copies are made again elsewhere. Default: 1m")
@@ -160,6 +167,7 @@ final class ServerCommand implements Callable<Integer> {
                     .advertisedHost(advertisedHost)
                     .seeds(seeds)
                     .expectedServers(expectedServers)
+                    .copies(copies)
                     .replaceAfter(replaceAfter)
                     .credentials(credentials)
                     .proxy(proxy)

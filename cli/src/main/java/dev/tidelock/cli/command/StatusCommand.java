@@ -83,6 +83,7 @@ final class StatusCommand implements Callable<Integer> {
         return new Status.Reply(
                 first.answeredBy(),
                 first.level(),
+                first.copies(),
                 first.servers(),
                 first.underReplicated(),
                 first.unavailable(),

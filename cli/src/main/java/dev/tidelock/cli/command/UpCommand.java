@@ -1,8 +1,10 @@
 package dev.tidelock.cli.command;
 
+import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.local.ClusterFolder;
 import dev.tidelock.cli.local.Layout;
 import dev.tidelock.cli.local.LocalCluster;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.server.ServerConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,9 +31,13 @@ import picocli.CommandLine.Option;
         description = "Each server is a process on loopback. On an existing folder, this restarts whichever servers"
                 + " are not running, with the options given before; a higher --servers adds more.")
 final class UpCommand implements Callable<Integer> {
-    @Option(names = "--servers", paramLabel = "N", description = "How many servers. Default: 3")
+    @Option(names = "--servers", paramLabel = "N", description = "How many servers. Default: as many as copies")
     @Nullable
     Integer servers;
+
+    @Option(names = "--copies", paramLabel = "3|5", description = "How many copies a new cluster has. Default: 3")
+    @Nullable
+    Integer copies;
 
     @Option(
             names = "--sites",
@@ -81,8 +87,9 @@ final class UpCommand implements Callable<Integer> {
 
     private Layout layout(ClusterFolder folder) {
         Optional<Layout> saved = folder.savedLayout();
+        int founding = foundingCopies(saved);
         boolean anyPort = port != null && port == 0;
-        int count = Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS);
+        int count = Objects.requireNonNullElse(servers, Objects.requireNonNullElse(copies, Layout.DEFAULT_SERVERS));
         Layout before = saved.orElseGet(
                 () -> anyPort ? Layout.onFreePorts(count) : Layout.of(count, ServerConfig.DEFAULT_PORT));
         Map<String, Long> micros = new TreeMap<>(roundTrips == null ? before.roundTripMicros() : Map.of());
@@ -97,11 +104,22 @@ final class UpCommand implements Callable<Integer> {
                 micros,
                 before.proxied() || faults || roundTrips != null,
                 firstPort(folder, before),
-                Objects.requireNonNullElse(serverOptions, before.serverOptions()));
+                Objects.requireNonNullElse(serverOptions, before.serverOptions())).foundedWith(founding);
         if (saved.isPresent()) {
             LocalCluster.requireCanBecome(folder, asked);
         }
         return asked;
+    }
+
+    private int foundingCopies(Optional<Layout> saved) {
+        int known = saved.map(Layout::foundingCopies).orElse(Shard.COPIES);
+        if (copies != null && !Shard.isCopyCount(copies)) {
+            throw Failure.badInput("--copies is " + copies + ", but must be 3 or 5");
+        } else if (copies != null && saved.isPresent() && copies != known) {
+            throw Failure.badInput("this cluster was founded with %d copies. Leave --copies out, and run `tidelock copies %d`"
+                    .formatted(known, copies));
+        }
+        return Objects.requireNonNullElse(copies, known);
     }
 
     private int firstPort(ClusterFolder folder, Layout before) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import dev.tidelock.cluster.catalog.Shard;
 
 /**
  * The shape of a local cluster, which its folder remembers.
@@ -41,6 +43,7 @@ public record Layout(
     private static final int SERVERS_MAX = 200;
     private static final int PORT_MAX = 65_535;
     private static final int FOUNDERS_MAX = 3;
+    private static final String FIVE_COPIES = "--copies=5";
 
     /** A cluster with the default sites and no proxy. */
     public static Layout of(int servers, int port) {
@@ -62,7 +65,21 @@ public record Layout(
         return new Layout(version, servers, founded, sites, roundTripMicros, proxied, port, options);
     }
 
+    /** It is kept among the servers' options, so that earlier releases can read a folder with three. */
+    public Layout foundedWith(int copies) {
+        return copies == Shard.COPIES || serverOptions.contains(FIVE_COPIES)
+                ? this
+                : withServerOptions(Stream.concat(serverOptions.stream(), Stream.of(FIVE_COPIES)).toList());
+    }
+
+    public int foundingCopies() {
+        return serverOptions.contains(FIVE_COPIES) ? Shard.MOST_COPIES : Shard.COPIES;
+    }
+
     void validate() {
+        if (foundingCopies() == Shard.MOST_COPIES && servers < Shard.MOST_COPIES) {
+            throw Failure.badInput("--copies 5 needs five servers, but --servers is " + servers);
+        }
         if (servers < 1 || servers > SERVERS_MAX) {
             throw Failure.badInput("--servers is " + servers + ", but must be from 1 to " + SERVERS_MAX);
         }

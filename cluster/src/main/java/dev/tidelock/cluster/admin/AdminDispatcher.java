@@ -7,6 +7,8 @@ import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.CopyCount;
+import dev.tidelock.cluster.control.repair.CopyCounts;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -379,6 +381,23 @@ public final class AdminDispatcher implements ClusterAdmin {
     @Override
     public Balance.Reply balance(Balance request) {
         return change(Controller.BALANCE, Subject.BALANCER, request, DEPLOY_PATIENCE);
+    }
+
+    @Override
+    public CopyCount.Reply copies(CopyCount request) {
+        Integer wanted = request.copies();
+        if (wanted != null && !Shard.isCopyCount(wanted)) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "copies is " + wanted + ", but must be 3 or 5");
+        }
+        Catalog catalog = fresh();
+        if (catalog.level() >= Levels.TYPED) {
+            return change(Controller.COPIES, Subject.COPIES, request, DEPLOY_PATIENCE);
+        } else if (wanted != null && wanted != catalog.copyCount()) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED, "a cluster can have five copies only after `upgrade --finish`");
+        }
+        return CopyCounts.describe(catalog);
     }
 
     @Override

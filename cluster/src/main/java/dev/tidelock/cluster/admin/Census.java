@@ -160,6 +160,7 @@ final class Census {
         return new Status.Reply(
                 self,
                 catalog.level(),
+                catalog.copyCount(),
                 members.stream()
                         .sorted(Comparator.comparing(Enrolment::server, Server.IN_ORDER))
                         .map(this::status)
@@ -175,7 +176,7 @@ final class Census {
                         .toList(),
                 unconfirmed,
                 setAside,
-                Stream.concat(setAside.stream().map(SetAside::inWords), problems.stream())
+                Streams.concat(setAside.stream().map(SetAside::inWords), problems.stream(), Problems.ofCopies(catalog).stream())
                         .toList(),
                 page.later() == 0
                         ? null
@@ -422,7 +423,7 @@ final class Census {
         }
         if (shard.moving()) {
             needs.add("its move to " + String.join(", ", shard.target()));
-        } else if (shard.copies().size() < Math.min(Shard.COPIES, members.size())) {
+        } else if (shard.copies().size() < Math.min(catalog.copyCountOf(shard), members.size())) {
             needs.add("more copies");
         }
         String preferred = shard.preferred();

@@ -3,6 +3,8 @@ package dev.tidelock.cluster.admin;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.control.place.RoomForFive;
 import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
@@ -21,6 +23,17 @@ final class Problems {
 
     static String fullPort(Deployment deployment, String port, String cause) {
         return deployment.name() + "/" + port + " turns new clients away: " + cause;
+    }
+
+    /** Of the cluster as a whole. A server that is away counts, since it is reported as such. */
+    static Optional<String> ofCopies(Catalog catalog) {
+        List<Server> staying = catalog.members().stream()
+                .filter(enrolment -> enrolment.state() != Enrolment.State.DRAINING)
+                .map(Enrolment::server)
+                .toList();
+        return RoomForFive.obstacle(staying)
+                .filter(_ -> catalog.copyCount() == Shard.MOST_COPIES)
+                .map(obstacle -> obstacle + "; add servers, or run `tidelock copies 3`");
     }
 
     /** Of a change that nobody may be waiting for, such as one that a restore brought. */

@@ -24,6 +24,7 @@ public record Status(
      *
      * @param answeredBy the id of that server
      * @param level of the formats in use
+     * @param copies how many the catalog and the shards are to have, but for those with {@code durability: site}
      * @param underReplicated shards with a copy that is missing or has not caught up
      * @param unavailable shards that can commit nothing
      * @param unconfirmed whether the catalog has not confirmed that server's view, so that connectors may have been deployed,
@@ -35,6 +36,7 @@ public record Status(
     public record Reply(
             String answeredBy,
             int level,
+            Integer copies,
             List<ServerStatus> servers,
             int underReplicated,
             int unavailable,
@@ -48,7 +50,8 @@ public record Status(
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Rest rest) {
         public Reply {
-            // Release 0.5.0 sends neither.
+            // Release 0.5.0 sends none of these.
+            copies = Objects.requireNonNullElse(copies, 3);
             setAside = Objects.requireNonNullElse(setAside, List.of());
             problems = Objects.requireNonNullElse(problems, List.of());
         }

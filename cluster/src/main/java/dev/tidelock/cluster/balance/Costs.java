@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.balance;
 
-import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.load.Traffic;
 
 /** What work costs a machine, in cores. Only the ratios steer the balancer, apart from what counts as idle. See journal/balancing.md. */
@@ -86,7 +85,7 @@ final class Costs {
     }
 
     /** What a move must save in order to pay for copying a backlog. Each new copy reads, hashes, sends and writes it. */
-    static double copying(long backlogBytes) {
-        return Shard.COPIES * backlogBytes / COPIED_BYTES_PER_CORE_SECOND / PAYBACK_SECONDS;
+    static double copying(long backlogBytes, int copies) {
+        return copies * backlogBytes / COPIED_BYTES_PER_CORE_SECOND / PAYBACK_SECONDS;
     }
 }

@@ -173,6 +173,15 @@ public record Catalog(
         return facts.getOr(Fact.BALANCING, CLUSTER, true);
     }
 
+    /** How many copies the catalog and the shards are to have. */
+    public int copyCount() {
+        return facts.getOr(Fact.COPY_COUNT, CLUSTER, Shard.COPIES);
+    }
+
+    public int copyCountOf(Shard shard) {
+        return shard.siteDurable() ? Shard.COPIES : copyCount();
+    }
+
     /** Whether an operator wants the server to lead nothing. */
     public boolean isDemoted(String server) {
         return facts.getOr(Fact.DEMOTED, server, false);

@@ -179,6 +179,12 @@ public final class Edit {
         set(Fact.BALANCING, CLUSTER, on);
     }
 
+    public void setCopyCount(int count) {
+        if (count != base.copyCount()) {
+            set(Fact.COPY_COUNT, CLUSTER, count);
+        }
+    }
+
     public void setDemoted(String server, boolean demoted) {
         if (demoted != base.isDemoted(server)) {
             set(Fact.DEMOTED, server, demoted);

@@ -26,6 +26,9 @@ public final class Fact<K extends Comparable<K>, V> {
     /** Whether the balancer is on. */
     static final Fact<Whole, Boolean> BALANCING = new Fact<>("balancing", new TypeReference<>() {});
 
+    /** See {@link Catalog#copyCount}. */
+    static final Fact<Whole, Integer> COPY_COUNT = new Fact<>("copyCount", new TypeReference<>() {});
+
     /** By server, whether an operator has demoted it. */
     static final Fact<String, Boolean> DEMOTED = new Fact<>("demoted", new TypeReference<>() {});
 

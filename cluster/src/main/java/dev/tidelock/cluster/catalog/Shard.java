@@ -33,7 +33,10 @@ public record Shard(
     /** The id of the group that holds the catalog. It runs no connector. */
     public static final int CATALOG = 0;
 
+    /** Unless the cluster has {@linkplain Catalog#copyCount more}, and always with {@code durability: site}. */
     public static final int COPIES = 3;
+
+    public static final int MOST_COPIES = 5;
 
     /** A step's id has room for only so many shards. */
     public static final int STEP_PREFIXES = 1 << (Long.SIZE - 1 - Store.STEP_NUMBER_BITS);
@@ -58,6 +61,11 @@ public record Shard(
     public static OptionalInt ofGroup(String groupId) {
         Matcher name = GROUP_ID.matcher(groupId);
         return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
+    }
+
+    /** Whether a cluster can have so many copies. */
+    public static boolean isCopyCount(int count) {
+        return count == COPIES || count == MOST_COPIES;
     }
 
     /** How messages name a shard. */

@@ -21,6 +21,7 @@ public record Subject(
         ToLongFunction<Catalog> stamp,
         Consumer<Catalog> require) {
     public static final Subject BALANCER = ofCluster("the balancer");
+    public static final Subject COPIES = ofCluster("the number of copies");
     public static final Subject RESTORE = ofCluster("the restore");
 
     public static final Subject UPGRADE = ofCluster("the upgrade");

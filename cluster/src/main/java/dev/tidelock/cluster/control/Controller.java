@@ -6,6 +6,8 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.CopyCount;
+import dev.tidelock.cluster.control.repair.CopyCounts;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
@@ -123,6 +125,9 @@ public final class Controller implements Copy.CatalogDuty {
 
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
+
+    public static final Method<CopyCount, CopyCount.Reply> COPIES =
+            new Method<>("copy-count", CopyCount.class, CopyCount.Reply.class);
 
     public static final Method<Upgrade, Upgrade.Reply> UPGRADE =
             new Method<>("upgrade", Upgrade.class, Upgrade.Reply.class);
@@ -276,6 +281,10 @@ public final class Controller implements Copy.CatalogDuty {
                 request -> request.on() == null ? null : Subject.BALANCER,
                 (term, request, _) -> term.balancing().set(request));
         serveChange(
+                COPIES,
+                request -> request.copies() == null ? null : Subject.COPIES,
+                (term, request, _) -> new CopyCounts(term.writer()).answer(request));
+        serveChange(
                 UPGRADE,
                 request -> request.finish() ? Subject.UPGRADE : null,
                 (term, request, _) -> new Upgrades(term.writer(), calls).answer(request));
@@ -297,10 +306,8 @@ public final class Controller implements Copy.CatalogDuty {
                                     .requireServer(survivors.getFirst())
                                     .server());
                     // The survivors of an unfinished move can be too many.
-                    edit.put(
-                            survivors.size() > Shard.COPIES
-                                    ? recovered.movingTo(survivors.subList(0, Shard.COPIES))
-                                    : recovered);
+                    int count = edit.base().copyCountOf(shard);
+                    edit.put(survivors.size() > count ? recovered.movingTo(survivors.subList(0, count)) : recovered);
                     edit.noteRecovered(shard.id());
                     if (force.lossless()) {
                         edit.noteLossless(shard.id());
@@ -519,6 +526,7 @@ public final class Controller implements Copy.CatalogDuty {
                 LOG.info("Founding a cluster with {}", founders);
                 edit.nameCluster(Chance.uuid());
                 edit.raiseLevel(newestLevel);
+                edit.setCopyCount(config.copies());
                 edit.put(Shard.of(Shard.CATALOG, "", false, null, founders));
             }
         });

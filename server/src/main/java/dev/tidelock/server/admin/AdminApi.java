@@ -6,6 +6,7 @@ import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -117,6 +118,7 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("revoke", onCluster(Revoke.class, ClusterAdmin::revoke)),
                 Map.entry("adopt", onCluster(Membership.Adopt.class, ClusterAdmin::adopt)),
                 Map.entry("upgrade", onCluster(Upgrade.class, ClusterAdmin::upgrade)),
+                Map.entry("copies", onCluster(CopyCount.class, ClusterAdmin::copies)),
                 Map.entry("top", new Method<>(Top.class, this::top)),
                 Map.entry("balancer", onCluster(Balance.class, ClusterAdmin::balance)));
     }

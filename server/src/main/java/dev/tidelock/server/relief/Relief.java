@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Has followers send heavy readers their items, so that a leader sends each only to its followers. Any thread. */
 public final class Relief {
-    /** A leader sends a reader's items to the reader and to two followers. */
-    private static final int COPIES_SENT = 3;
-
     private final Venue venue;
     private final Metrics metrics;
     private final Followers followers;
@@ -98,7 +95,9 @@ public final class Relief {
             metrics.feedsOffered(1);
             ticking = thread.scheduleWithFixedDelay(
                     relief::tick, ReaderRelief.TICK_MILLIS, ReaderRelief.TICK_MILLIS, TimeUnit.MILLISECONDS);
-            long load = Math.max(venue.output().bytesPerSecond(), COPIES_SENT * bytesPerSecond);
+            // A leader sends a reader's items to the reader and to each follower.
+            long sent = venue.directory().copies(shard).size() * bytesPerSecond;
+            long load = Math.max(venue.output().bytesPerSecond(), Math.max(sent, bytesPerSecond));
             return Feed.newBuilder()
                     .setServer(place.server().address())
                     .setShard(shard)

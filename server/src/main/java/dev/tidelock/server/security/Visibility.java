@@ -29,6 +29,7 @@ public record Visibility(Grants grants) {
         return new Status.Reply(
                 all.answeredBy(),
                 all.level(),
+                all.copies(),
                 all.servers().stream().map(Visibility::withoutText).toList(),
                 all.underReplicated(),
                 all.unavailable(),

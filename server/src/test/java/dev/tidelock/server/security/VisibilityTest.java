@@ -23,6 +23,7 @@ class VisibilityTest {
         var all = new Status.Reply(
                 "s1",
                 3,
+                3,
                 List.of(server),
                 1,
                 1,

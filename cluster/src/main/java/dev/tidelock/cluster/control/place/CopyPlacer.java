@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Chooses servers for copies: on different machines, then at different sites, then outside the reserve, then
+ * Chooses servers for copies: on different machines, then evenly over the sites, then outside the reserve, then
  * where there are fewest. It counts its own choices, so one placer serves one edit of the catalog.
  */
 public final class CopyPlacer {
@@ -57,9 +57,15 @@ public final class CopyPlacer {
     /** A new shard, led at {@code home}. */
     public Shard create(int id, Server home, boolean siteDurable) {
         Shard seed = Shard.of(id, home.site(), siteDurable, home.id(), List.of(home.id()));
-        List<String> copies = filled(seed, seed.copies());
-        count(copies, 1);
-        return seed.restingOn(copies);
+        count(seed.copies(), 1);
+        return completed(seed);
+    }
+
+    /** The shard as it would rest with all the copies that it should have. */
+    public Shard completed(Shard shard) {
+        List<String> copies = filled(shard, shard.intended());
+        moved(shard, copies);
+        return shard.restingOn(copies);
     }
 
     /** Notes that the shard is going to move. */
@@ -75,7 +81,10 @@ public final class CopyPlacer {
         List<String> copies = shard.copies();
         List<String> gone = copies.stream().filter(server -> !isActive(server)).toList();
         Optional<List<String>> next;
-        if (!gone.isEmpty()) {
+        boolean settled = copies.stream().allMatch(server -> gone.contains(server) || liveServers.present(server));
+        if (copies.size() > catalog.copyCountOf(shard) && settled) {
+            next = Optional.of(thinned(shard));
+        } else if (!gone.isEmpty()) {
             // One that has nowhere to go must not hold up the others.
             next = gone.stream()
                     .flatMap(server -> without(shard, server).stream())
@@ -83,17 +92,19 @@ public final class CopyPlacer {
         } else if (!copies.stream().allMatch(liveServers::present)) {
             // With a copy missing, a move that can wait would only add risk.
             next = Optional.empty();
-        } else if (liveServers.gathering() && copies.size() == Shard.COPIES) {
-            // The first servers of a site that returns would be given all its copies.
-            next = Optional.empty();
         } else {
             next = Optional.of(filled(shard, copies))
                     .filter(grown -> grown.size() > copies.size())
-                    .or(() -> homeward(shard))
-                    .or(() -> siteward(shard))
-                    .or(() -> betterSpread(shard));
+                    .or(() -> improved(shard));
         }
         return next.map(servers -> ordered(shard, servers));
+    }
+
+    private Optional<List<String>> improved(Shard shard) {
+        // The first servers of a site that returns would be given all its copies.
+        return liveServers.gathering() && shard.copies().size() >= Shard.COPIES
+                ? Optional.empty()
+                : homeward(shard).or(() -> siteward(shard)).or(() -> betterSpread(shard));
     }
 
     /** The shard's copies with {@code leaving} replaced; empty if that would put two on one machine, or cannot be. */
@@ -120,9 +131,34 @@ public final class CopyPlacer {
                 .filter(next -> distinct(next, Server::machine) >= distinct(copies, Server::machine));
     }
 
+    /** Past three it goes to five at once, and only if those ride out all that three do. */
     private List<String> filled(Shard shard, List<String> present) {
+        List<String> three = filled(shard, present, Shard.COPIES);
+        List<String> all = filled(shard, three, catalog.copyCountOf(shard));
+        return RoomForFive.isMetBy(all.stream().map(this::server).toList(), sites) ? all : three;
+    }
+
+    /** Without those that are gone, then those that the spread can spare, and never the first for less. */
+    private List<String> thinned(Shard shard) {
+        List<String> copies = shard.copies();
+        while (copies.size() > catalog.copyCountOf(shard)) {
+            List<String> now = copies;
+            copies = others(
+                    now,
+                    IntStream.range(0, now.size())
+                            .boxed()
+                            .max(Comparator.<Integer, Boolean>comparing(index -> !isActive(now.get(index)))
+                                    .thenComparingLong(index -> spread(others(now, index)))
+                                    .thenComparing(index -> index > 0)
+                                    .thenComparingInt(index -> held(now.get(index))))
+                            .orElseThrow());
+        }
+        return copies;
+    }
+
+    private List<String> filled(Shard shard, List<String> present, int count) {
         List<String> copies = new ArrayList<>(present);
-        for (int size = copies.size(); size < Shard.COPIES; size++) {
+        for (int size = copies.size(); size < count; size++) {
             best(shard, copies, _ -> true).ifPresent(server -> copies.add(server.id()));
         }
         return copies;
@@ -161,7 +197,7 @@ public final class CopyPlacer {
     private Optional<List<String>> betterSpread(Shard shard) {
         List<String> copies = shard.copies();
         boolean asWideAsPossible = distinct(copies, Server::machine) >= Math.min(copies.size(), machines)
-                && distinct(copies, Server::site) >= Math.min(copies.size(), shard.siteDurable() ? 1 : sites);
+                && (shard.siteDurable() || crowding(copies) <= leastCrowding(copies.size()));
         for (int index = copies.size() - 1; index > 0; index--) {
             int position = index;
             int lighter = shard.id() == Shard.CATALOG ? -1 : mostHeldByRelief(copies.get(index));
@@ -224,7 +260,21 @@ public final class CopyPlacer {
 
     /** Larger is better, and a machine counts for more than any number of sites. */
     private long spread(List<String> copies) {
-        return distinct(copies, Server::machine) * (Shard.COPIES + 1) + distinct(copies, Server::site);
+        return distinct(copies, Server::machine) * Shard.MOST_COPIES * Shard.MOST_COPIES - crowding(copies);
+    }
+
+    /** The sum of the squares of the sites' shares, which is least when they are even. */
+    private long crowding(List<String> copies) {
+        List<Server> servers = copies.stream().map(this::server).toList();
+        return servers.stream()
+                .mapToLong(server -> shared(servers, server, Server::site))
+                .sum();
+    }
+
+    private long leastCrowding(int copies) {
+        return IntStream.range(0, copies)
+                .mapToLong(placed -> 2 * (placed / sites) + 1)
+                .sum();
     }
 
     private long distinct(List<String> copies, Function<Server, String> trait) {

@@ -86,8 +86,9 @@ public final class Repairs {
     private boolean gathered(Catalog catalog) {
         int expected =
                 Math.max(config.expectedServers(), catalog.copies(Shard.CATALOG).size());
+        int machines = catalog.copyCount() == Shard.MOST_COPIES ? Shard.MOST_COPIES : 0;
         return !catalog.dataShards().isEmpty()
-                || catalog.members().size() >= expected
+                || catalog.members().size() >= Math.max(expected, machines)
                 || roster.sinceLastJoin().compareTo(WAIT_FOR_STRAGGLERS) > 0;
     }
 

@@ -110,6 +110,11 @@ public final class Copies implements ChunkHolders {
         replication.setClusterId(clusterId);
     }
 
+    /** See {@link Replication#assumeConfirmedVotes}. */
+    public void assumeConfirmedVotes() {
+        replication.assumeConfirmedVotes();
+    }
+
     public @Nullable Copy get(int shard) {
         Copy copy = running.get(shard);
         return copy != null && copy.started() ? copy : null;

@@ -21,6 +21,7 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.warm.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.net.Bugs;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.environment.Mutex;
 import dev.tidelock.net.environment.Threads;
@@ -141,6 +142,9 @@ public final class Reconciler implements AutoCloseable {
             transport.setClusterId(catalog.clusterId());
             copies.setClusterId(catalog.clusterId());
             copies.noteAssigned(catalog);
+        }
+        if (catalog.level() >= Levels.TYPED) {
+            copies.assumeConfirmedVotes();
         }
         long shared = catalog.history().contains(addressedVersion) ? addressedVersion : 0;
         catalog.servers().rows().forEach((id, row) -> {

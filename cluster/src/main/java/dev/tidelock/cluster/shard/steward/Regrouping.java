@@ -89,10 +89,11 @@ public final class Regrouping {
             throw Waiting.unavailable("server " + self + " has yet to hand over");
         }
         // The copies that leave keep their files until the catalog hears that the move is over.
-        List<String> joiners =
-                shard.joiners().stream().filter(members::contains).toList();
+        List<String> heirs = shard.target().size() < shard.copies().size()
+                ? shard.target()
+                : shard.joiners().stream().filter(members::contains).toList();
         if (!copy.machine().chunks().isEmpty()
-                && !copies.transfers().behind(shard.id(), joiners).isEmpty()) {
+                && !copies.transfers().behind(shard.id(), heirs).isEmpty()) {
             throw Waiting.unavailable("its new copies are still fetching chunks");
         }
         return true;

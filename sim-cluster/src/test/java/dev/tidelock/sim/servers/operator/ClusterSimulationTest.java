@@ -30,7 +30,10 @@ class ClusterSimulationTest {
         assertThat(seeds.totals().keySet())
                 .containsAll(Kind.all().stream().map(Kind::event).toList())
                 .contains(
+                        "conversion to 3 begins",
+                        "conversion to 5 begins",
                         "disk is replaced",
+                        "disk is replaced in an ordeal",
                         "file is damaged",
                         "leader is killed after a write",
                         "level is raised",

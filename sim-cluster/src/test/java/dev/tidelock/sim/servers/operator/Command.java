@@ -1,6 +1,7 @@
 package dev.tidelock.sim.servers.operator;
 
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Restore;
@@ -35,6 +36,7 @@ enum Command implements Kind {
     BACKUP(3),
     ABANDON_RESTORE(1),
     BALANCE(1),
+    COPIES(3),
     DRAIN(2),
     DEMOTE(1),
     ADD_SERVER(1),
@@ -82,6 +84,14 @@ enum Command implements Kind {
                         .ifPresent(
                                 reply -> World.require(!reply.abandoned(), "a restore that never began is abandoned"));
             case BALANCE -> desk.ask("balancer " + coin, admin -> admin.balance(new Balance(coin)));
+            case COPIES -> {
+                stage.noteUpheaval();
+                var request = new CopyCount(world.chance(0.6) ? 5 : 3);
+                desk.ask(request.toString(), admin -> admin.copies(request))
+                        .reply()
+                        .filter(reply -> reply.converting() > 0)
+                        .ifPresent(reply -> world.note("conversion to " + reply.copies() + " begins", reply));
+            }
             case DRAIN -> {
                 stage.noteUpheaval();
                 var request = new Membership.Drain(server, world.chance(0.3));

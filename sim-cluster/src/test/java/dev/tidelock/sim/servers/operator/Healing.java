@@ -2,6 +2,7 @@ package dev.tidelock.sim.servers.operator;
 
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 
+import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
@@ -76,6 +77,9 @@ final class Healing {
                     .forEach(problem -> troubles.add(connector.name() + ": " + problem));
         }
         troubles.addAll(status.problems());
+        Stream.concat(Stream.of(status.catalog()), status.shards().stream())
+                .filter(shard -> shard.copies().size() > status.copies())
+                .forEach(shard -> troubles.add("shard " + shard.id() + " has too many copies"));
         if (status.shards().isEmpty() || status.unconfirmed() || status.unavailable() + status.underReplicated() > 0) {
             troubles.add("some shards are missing, unconfirmed, unavailable or short of copies");
         }
@@ -87,6 +91,9 @@ final class Healing {
 
     /** Takes back the storm's drains and demotions, and removes the servers that are gone. */
     private void putServersInOrder(Status.Reply status) {
+        if (status.problems().stream().anyMatch(problem -> problem.contains("`tidelock copies 3`"))) {
+            stage.desk.ask("copies 3", admin -> admin.copies(new CopyCount(3)));
+        }
         for (Status.ServerStatus server :
                 status.unavailable() > 0 ? List.<Status.ServerStatus>of() : status.servers()) {
             String id = server.id();

@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run. A cluster is founded, and goes through a storm of commands, clients and faults, which may end in a disaster. It heals, is
- * audited and is emptied. A backup from the storm may then be restored, under faults again.
+ * One run. A cluster is founded, and goes through a storm of commands, clients and faults, which may end in a disaster. It heals, may
+ * face an {@link Ordeal}, is audited and is emptied. A backup from the storm may then be restored, under faults again.
  */
 public final class Story {
     private static final long SWEEP_PATIENCE_NANOS = 90_000 * MILLISECOND;
@@ -61,6 +61,9 @@ public final class Story {
             }
             storm(stage, disaster);
             var _ = new Healing(stage).run();
+        }
+        if (disaster == null && world.mix.faulty) {
+            ordeal(stage);
         }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
         if (disaster == null && world.mix.bulky) {
@@ -127,6 +130,16 @@ public final class Story {
         stage.disaster = disaster;
         strike.run();
         stage.tenants.forEach(tenant -> tenant.clients.forEach(Client::stop));
+    }
+
+    private void ordeal(Stage stage) {
+        List<Ordeal> promised = Ordeal.promisedTo(stage, new Healing(stage).run());
+        if (promised.size() > 1 || (!promised.isEmpty() && world.chance(0.4))) {
+            stage.tenants.forEach(Tenant::startClients);
+            Kind.draw(world, promised).undergo(stage);
+            stage.tenants.forEach(tenant -> tenant.clients.forEach(Client::stop));
+            var _ = new Healing(stage).run();
+        }
     }
 
     private void startFaults(Stage stage) {

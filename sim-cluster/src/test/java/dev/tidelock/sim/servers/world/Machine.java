@@ -102,6 +102,7 @@ public final class Machine {
                 InetSocketAddress.createUnresolved(id, 7402),
                 cluster.seeds(),
                 world.mix.servers,
+                world.mix.copies,
                 null,
                 null,
                 world.mix.timing);

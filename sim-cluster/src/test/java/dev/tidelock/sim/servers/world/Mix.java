@@ -9,6 +9,10 @@ import java.util.List;
 /** A run's sizes and speeds. Each seed leaves out some kinds of trouble, so that the others reach further. */
 public final class Mix {
     public final int servers;
+
+    /** As the cluster is founded. */
+    public final int copies;
+
     public final int connectors;
     public final int operators;
     public final long stormMillis;
@@ -38,7 +42,7 @@ public final class Mix {
     final MemberConfig.Timing timing;
 
     Mix(Dice dice) {
-        servers = dice.pick(List.of(3, 3, 3, 4, 4, 5));
+        servers = dice.pick(List.of(3, 3, 3, 3, 4, 4, 5, 5, 5, 6));
         connectors = dice.pick(List.of(1, 1, 2));
         operators = dice.pick(List.of(1, 2, 3));
         stormMillis = dice.pick(List.of(3_000, 6_000, 10_000));
@@ -48,6 +52,7 @@ public final class Mix {
         faultEveryMillis = dice.pick(List.of(1000, 2500, 6000));
         longestFaultMillis = dice.pick(List.of(200, 1500, 6000));
         beginsAtEarlierLevel = dice.chance(0.25);
+        copies = servers >= 5 && !beginsAtEarlierLevel && dice.chance(0.5) ? 5 : 3;
         bulky = dice.chance(0.04);
         lateness = faulty ? dice.pick(List.of(0.0, 0.0, 0.001, 0.005)) : 0;
         linkMillis = dice.pick(List.of(1, 5, 20));
@@ -61,7 +66,7 @@ public final class Mix {
 
     @Override
     public String toString() {
-        return "%d servers, %d connectors, %d operators, faulty %s, earlier level %s, bulky %s, lateness %s, %s"
-                .formatted(servers, connectors, operators, faulty, beginsAtEarlierLevel, bulky, lateness, timing);
+        return "%d servers, %d copies, %d connectors, %d operators, faulty %s, earlier level %s, bulky %s, lateness %s, %s"
+                .formatted(servers, copies, connectors, operators, faulty, beginsAtEarlierLevel, bulky, lateness, timing);
     }
 }
