@@ -7,7 +7,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
-import dev.tidelock.cluster.catalog.NearestWitnesses;
+import dev.tidelock.cluster.catalog.FitWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.join.Adoption;
@@ -116,7 +116,7 @@ final class RunningMember implements Member {
                 hardware.memory(folder.groups()),
                 folder.groups(),
                 config.timing().replication(),
-                new NearestWitnesses(self, view::get));
+                new FitWitnesses(self, view::get));
         pieces.register(replication::close);
         services = new Calls(transport, Channels.SERVICES);
         pieces.register(services::close);

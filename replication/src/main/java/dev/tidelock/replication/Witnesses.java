@@ -6,7 +6,7 @@ import java.util.List;
 @FunctionalInterface
 public interface Witnesses {
     /**
-     * Servers, first those most likely to be in reach when this one is. The copy deals with the third again only
+     * A few servers, first those least likely to fail with this one. Each is called until a better one answers. The copy deals with the third again only
      * when the partner or the witness lets it, so no failure that spares this server and the third may take both of
      * those. If this server is among them, its own machine's memory is the witness while no other answers. It must not block.
      */

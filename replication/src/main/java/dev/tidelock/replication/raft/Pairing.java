@@ -9,7 +9,6 @@ import dev.tidelock.replication.raft.Message.Revoked;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A restart needs both holders to vouch, and a revocation either to confirm. So if the partner dies and the third copy
  * returns, the witness alone frees this one. That is why the witness must not fail together with the partner.
- * While no other server is fit for that or answers, the witness is this copy's own machine.
+ * The witness is the best that answers, and makes way when a better one does. The last resort is this copy's own machine.
  */
 final class Pairing {
     private static final long RETRY_NANOS = Leader.HEARTBEAT_NANOS;
@@ -33,6 +32,7 @@ final class Pairing {
 
     private final Raft raft;
     private final Host host;
+    private final WitnessSearch search;
     private final Map<String, Long> tickets = new HashMap<>();
     private final Set<String> lodgedWith = new HashSet<>();
     private @Nullable Promise promise;
@@ -45,17 +45,12 @@ final class Pairing {
     private boolean leaving;
     private long wantedSinceNanos;
     private long wantedNanos = -Long.MAX_VALUE / 2;
-    private long witnessHeardNanos;
     private long retryNanos;
-    private int witnessesTried;
-    private boolean lastWitnessWasSilent;
-
-    /** While the own machine is the witness: a server that would be a better one, if it answered. */
-    private @Nullable String candidate;
 
     Pairing(Raft raft) {
         this.raft = raft;
         this.host = raft.host;
+        search = new WitnessSearch(raft, SETTLING_NANOS);
     }
 
     boolean dealsWith(String server) {
@@ -112,31 +107,17 @@ final class Pairing {
         }
         wantedNanos = now;
         boolean settled = partner.equals(settledWith) || now - wantedSinceNanos >= SETTLING_NANOS;
-        if (promise == null && settled && canPromiseTo(partner)) {
-            List<String> witnesses = witnessesBeside(partner);
-            candidate = nextOf(witnesses);
-            if ((candidate == null || lastWitnessWasSilent) && witnesses.contains(raft.self)) {
-                make(partner, raft.self);
-            } else if (candidate != null) {
-                make(partner, candidate);
-            }
+        if (leaving || revoking || !canPromiseTo(partner)) {
+            return;
         }
-    }
-
-    private List<String> witnessesBeside(String partner) {
-        return raft.others().stream()
-                .filter(server -> !server.equals(partner))
-                .findFirst()
-                .map(third -> host.witnesses(partner, third))
-                .orElse(List.of());
-    }
-
-    private @Nullable String nextOf(List<String> witnesses) {
-        List<String> members = raft.log.members().all();
-        List<String> others = witnesses.stream()
-                .filter(server -> !members.contains(server) && !server.equals(raft.self))
-                .toList();
-        return others.isEmpty() ? null : others.get(witnessesTried % others.size());
+        Promise made = promise;
+        Optional<String> better = search.better(partner, made == null ? "" : made.witness());
+        if (made == null && settled) {
+            better.ifPresent(witness -> make(partner, witness));
+        } else if (made != null && better.isPresent()) {
+            beginRevoking();
+            retry(made);
+        }
     }
 
     /** Goes on keeping a promise from before this start. */
@@ -201,7 +182,7 @@ final class Pairing {
         tickets.clear();
         lodgedWith.clear();
         retryNanos = Long.MAX_VALUE;
-        witnessHeardNanos = host.nowNanos();
+        search.heard(made.witness());
         // Or a power cut could leave an intact disk below its own floor.
         raft.writes.afterSaved(() -> {
             if (made.equals(promise)) {
@@ -219,34 +200,13 @@ final class Pairing {
         if (promise == null || now < retryNanos) {
             return;
         }
-        boolean witnessIsSilent = now - witnessHeardNanos > SETTLING_NANOS;
         // It lasts through an election between the two, when there is nobody to renew it.
         wantedNanos = raft.leader() == null ? now : wantedNanos;
         boolean useless = now - wantedNanos > SETTLING_NANOS || now >= host.suspectedFromNanos(promise.partner());
-        if (!revoking && !leaving) {
-            boolean ownMachine = promise.witness().equals(raft.self);
-            if (witnessIsSilent) {
-                witnessesTried++;
-                lastWitnessWasSilent = true;
-            }
-            if (useless || (witnessIsSilent && !ownMachine)) {
-                beginRevoking();
-            } else if (ownMachine) {
-                lookForWitness(promise, witnessIsSilent);
-            }
+        if (!revoking && !leaving && (useless || !search.answers(promise.witness()))) {
+            beginRevoking();
         }
         retry(promise);
-    }
-
-    /** Only another server's word outlasts a reboot. A revocation asks nothing of one that holds no promise in force. */
-    private void lookForWitness(Promise made, boolean next) {
-        if (next) {
-            witnessHeardNanos = host.nowNanos();
-            candidate = nextOf(witnessesBeside(made.partner()));
-        }
-        if (candidate != null) {
-            host.send(candidate, new Revoke(0));
-        }
     }
 
     /** It goes on lodging the promise, since a holder that restarts forgets it. */
@@ -260,26 +220,17 @@ final class Pairing {
     }
 
     void hear(String from, Message message) {
-        Promise made = promise;
-        if (made == null) {
-            return;
+        if (message instanceof Revoked || message instanceof Lodged) {
+            search.heard(from);
         }
-        if (!made.holders().contains(from)) {
-            if (from.equals(candidate)
-                    && message instanceof Revoked
-                    && made.witness().equals(raft.self)
-                    && !revoking) {
-                lastWitnessWasSilent = false;
-                beginRevoking();
-                retry(made);
-            }
+        Promise made = promise;
+        if (made == null || !made.holders().contains(from)) {
             return;
         }
         if (message instanceof Revoked revoked && revoking && revoked.nonce() == revocation) {
             promise = null;
+            revoking = false;
         } else if (message instanceof Lodged lodged && !revoking && lodged.promiseId() == made.id()) {
-            witnessHeardNanos =
-                    from.equals(made.witness()) && !from.equals(raft.self) ? host.nowNanos() : witnessHeardNanos;
             tickets.put(from, lodged.ticket());
             if (lodged.taken()) {
                 lodgedWith.add(from);

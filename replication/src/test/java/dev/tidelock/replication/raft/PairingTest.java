@@ -68,6 +68,26 @@ class PairingTest {
     }
 
     @Test
+    void aWitnessMakesWayForABetterOneThatAnswers() {
+        stage.play("witness v");
+        runFor(20, "a b");
+        runFor(3, "a b v");
+        stage.play("crash b; witness w; start b");
+        runFor(30, "a b v");
+        assertThat(stage.actor("b").raft().hasPassedGate()).isTrue();
+    }
+
+    @Test
+    void aSilentWitnessIsPassedOverAtOnce() {
+        stage.play("start c; witness u v");
+        runFor(20, "a b c");
+        stage.play("crash c");
+        runFor(12, "a b");
+        stage.play("crash b; start b");
+        assertServes("a b");
+    }
+
+    @Test
     void aCopyThatStartedOnAPromiseIsBoundByIt() {
         stage.play("crash b; start b; deliver; start c; deliver a b c; crash a");
         for (int beat = 0; beat < 30; beat++) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-class NearestWitnessesTest {
+class FitWitnessesTest {
     /** An id is the site, the machine there, and the server on it. The first three hold the copies. */
     private static List<String> witnesses(String self, String partner, String third, String... others) {
         List<String> copies = List.of(self, partner, third);
@@ -15,7 +15,7 @@ class NearestWitnessesTest {
             copies.forEach(id -> edit.put(enrolment(id)));
             List.of(others).forEach(id -> edit.put(enrolment(id)));
         });
-        return new NearestWitnesses(Objects.requireNonNull(catalog.server(self)), () -> catalog)
+        return new FitWitnesses(Objects.requireNonNull(catalog.server(self)), () -> catalog)
                 .beside(partner, third).stream()
                         .filter(id -> !copies.contains(id))
                         .toList();
@@ -27,8 +27,8 @@ class NearestWitnessesTest {
     }
 
     @Test
-    void aWitnessIsNotAtThePartnersSite() {
-        assertThat(witnesses("b11", "a11", "c11", "a21", "c21", "b21")).containsExactly("b21", "c21");
+    void aWitnessIsNotAtThePartnersSiteAndBestNotAtTheCopysOwn() {
+        assertThat(witnesses("b11", "a11", "c11", "a21", "c21", "b21")).containsExactly("c21", "b21");
     }
 
     @Test
