@@ -8,7 +8,7 @@ restarted and reached each other, and no shard had a leader until a returned.
 **Cause.** While c was away, b's copy [promised](../two-copies-serve.md) to deal only with its partner at a, and took the other server at a for its witness.
 Only those two could free it, and one failure took both.
 
-**Fix.** `NearestWitnesses` offers no witness on the partner's machine or at its site, unless that place also has this copy or the third, in which case its loss
+**Fix.** `FitWitnesses` offers no witness on the partner's machine or at its site, unless that place also has this copy or the third, in which case its loss
 leaves no majority anyway.
 
 **Cost.** In exactly that layout, b has no witness while c is away. If b's server then *crashes*, its shards wait for c, where they used to go on
@@ -25,4 +25,4 @@ The servers at a and the restarted b see the same in both. If b may go on with c
 
 **Not built.** A promise that lapses with time would serve both cases in part, but an old disk would then be safe only while clocks run at one rate.
 
-**Test.** `NearestWitnessesTest`.
+**Test.** `FitWitnessesTest`.

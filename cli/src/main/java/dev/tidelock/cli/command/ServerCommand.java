@@ -94,8 +94,9 @@ final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--copies",
             paramLabel = "3|5",
-            description = "How many copies a new cluster has; the same on every seed. `tidelock copies` converts one that"
-                    + " exists. Default: 3")
+            description =
+                    "How many copies a new cluster has; the same on every seed. `tidelock copies` converts one that"
+                            + " exists. Default: 3")
     int copies = 3;
 
     @Option(

@@ -97,14 +97,15 @@ final class UpCommand implements Callable<Integer> {
             roundTrips.forEach((pair, time) -> micros.put(pair, time.toNanos() / 1000));
         }
         Layout asked = new Layout(
-                Layout.VERSION,
-                Objects.requireNonNullElse(servers, before.servers()),
-                before.founded(),
-                Objects.requireNonNullElse(sites, before.sites()),
-                micros,
-                before.proxied() || faults || roundTrips != null,
-                firstPort(folder, before),
-                Objects.requireNonNullElse(serverOptions, before.serverOptions())).foundedWith(founding);
+                        Layout.VERSION,
+                        Objects.requireNonNullElse(servers, before.servers()),
+                        before.founded(),
+                        Objects.requireNonNullElse(sites, before.sites()),
+                        micros,
+                        before.proxied() || faults || roundTrips != null,
+                        firstPort(folder, before),
+                        Objects.requireNonNullElse(serverOptions, before.serverOptions()))
+                .foundedWith(founding);
         if (saved.isPresent()) {
             LocalCluster.requireCanBecome(folder, asked);
         }
@@ -116,8 +117,9 @@ final class UpCommand implements Callable<Integer> {
         if (copies != null && !Shard.isCopyCount(copies)) {
             throw Failure.badInput("--copies is " + copies + ", but must be 3 or 5");
         } else if (copies != null && saved.isPresent() && copies != known) {
-            throw Failure.badInput("this cluster was founded with %d copies. Leave --copies out, and run `tidelock copies %d`"
-                    .formatted(known, copies));
+            throw Failure.badInput(
+                    "this cluster was founded with %d copies. Leave --copies out, and run `tidelock copies %d`"
+                            .formatted(known, copies));
         }
         return Objects.requireNonNullElse(copies, known);
     }

@@ -2,6 +2,7 @@ package dev.tidelock.cli.local;
 
 import com.google.common.net.InetAddresses;
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.server.FreeAddresses;
 import dev.tidelock.server.ServerConfig;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.tidelock.cluster.catalog.Shard;
 
 /**
  * The shape of a local cluster, which its folder remembers.
@@ -69,7 +69,8 @@ public record Layout(
     public Layout foundedWith(int copies) {
         return copies == Shard.COPIES || serverOptions.contains(FIVE_COPIES)
                 ? this
-                : withServerOptions(Stream.concat(serverOptions.stream(), Stream.of(FIVE_COPIES)).toList());
+                : withServerOptions(Stream.concat(serverOptions.stream(), Stream.of(FIVE_COPIES))
+                        .toList());
     }
 
     public int foundingCopies() {

@@ -176,7 +176,10 @@ final class Census {
                         .toList(),
                 unconfirmed,
                 setAside,
-                Streams.concat(setAside.stream().map(SetAside::inWords), problems.stream(), Problems.ofCopies(catalog).stream())
+                Streams.concat(
+                                setAside.stream().map(SetAside::inWords),
+                                problems.stream(),
+                                Problems.ofCopies(catalog).stream())
                         .toList(),
                 page.later() == 0
                         ? null

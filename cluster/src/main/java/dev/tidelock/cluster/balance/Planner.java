@@ -234,7 +234,8 @@ final class Planner {
             if (site(piece.group).equals(clients) && !site(to).equals(clients)) {
                 relief *= AWAY_FROM_CLIENTS;
             }
-            relief -= Costs.copying(piece.demand.backlogBytes(), to.shard.copies().size());
+            relief -=
+                    Costs.copying(piece.demand.backlogBytes(), to.shard.copies().size());
             if (relief > (best == null ? least : best.relief()) && withMove(piece, to, machine::strain) < strain) {
                 best = new Option(piece, to, relief);
             }
@@ -254,7 +255,10 @@ final class Planner {
                     moveToBest(piece, targets(piece), "the server of shard " + group.shard.id() + " has left");
                 } else if (clients != null
                         && !clients.equals(site(group))
-                        && NEARNESS * piece.leading > Costs.copying(piece.demand.backlogBytes(), group.shard.copies().size())
+                        && NEARNESS * piece.leading
+                                > Costs.copying(
+                                        piece.demand.backlogBytes(),
+                                        group.shard.copies().size())
                         && !loadSnapshot.broughtNear().contains(piece.name())) {
                     List<Group> near = targets(piece).stream()
                             .filter(to -> clients.equals(site(to)) && hasRoomFor(piece, to))

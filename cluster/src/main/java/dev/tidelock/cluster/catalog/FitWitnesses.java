@@ -1,12 +1,12 @@
 package dev.tidelock.cluster.catalog;
 
+import com.google.common.collect.Streams;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.replication.Witnesses;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import com.google.common.collect.Streams;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

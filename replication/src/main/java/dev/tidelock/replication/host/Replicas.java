@@ -140,7 +140,15 @@ public final class Replicas implements Replication {
         checkState(!running.containsKey(groupId), "%s is already running", groupId);
         GroupSender groupSender = post(groupId, started++);
         var replica = new Replica(
-                new Setting(environment, groupSender, folder, options, machine, hadRecords, () -> clusterId, () -> votesAreConfirmed),
+                new Setting(
+                        environment,
+                        groupSender,
+                        folder,
+                        options,
+                        machine,
+                        hadRecords,
+                        () -> clusterId,
+                        () -> votesAreConfirmed),
                 members.stream().distinct().toList(),
                 stopped -> running.remove(groupId, stopped));
         running.put(groupId, replica);

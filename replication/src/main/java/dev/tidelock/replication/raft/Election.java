@@ -170,7 +170,8 @@ final class Election {
             return;
         }
         Map<String, Long> grants = running.grants();
-        if (running.round() != Round.CONFIRMATIONS || Objects.equals(running.toConfirm().get(voter), voterRun)) {
+        if (running.round() != Round.CONFIRMATIONS
+                || Objects.equals(running.toConfirm().get(voter), voterRun)) {
             grants.put(voter, voterRun);
         }
         Members members = raft.log.members();
@@ -188,7 +189,8 @@ final class Election {
     /** For a candidate that may be in any term, and need not be a member as far as this log knows. */
     void preVote(String candidate, VoteRequest request) {
         long now = host.nowNanos();
-        // Among more than three, a vote can be split with voters on both sides. They need not wait for one that has given up.
+        // Among more than three, a vote can be split with voters on both sides. They need not wait for one that has
+        // given up.
         boolean givenUp = request.term() == raft.term() && candidate.equals(raft.votedFor());
         boolean vacant = raft.leader() == null && (now >= awaitsWinnerUntilNanos || givenUp);
         boolean granted = vacant && request.term() >= raft.term() && isFit(request.term() + 1, request.last());

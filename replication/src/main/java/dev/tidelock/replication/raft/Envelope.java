@@ -26,9 +26,9 @@ import dev.tidelock.replication.raft.Message.Vouch;
 import dev.tidelock.replication.storage.Entry;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,12 @@ public record Envelope(String groupId, Message message) {
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
-            case Ballot m -> out.kind('b').numbers(m.term(), m.nonce()).flag(m.granted()).numbers(m.run()).texts(m.restarted());
+            case Ballot m ->
+                out.kind('b')
+                        .numbers(m.term(), m.nonce())
+                        .flag(m.granted())
+                        .numbers(m.run())
+                        .texts(m.restarted());
             case Pair m -> out.kind('P').numbers(m.term());
             case Lodge m -> out.kind('L').numbers(m.ticket()).promise(m.promise());
             case Lodged m -> out.kind('l').numbers(m.promiseId(), m.ticket()).flag(m.taken());

@@ -26,7 +26,8 @@ final class Words {
             case Message.VoteRequest m ->
                 (m.pre() ? "pre-vote after term " : "vote in term ") + m.term() + " for log " + of(m.last()) + "?";
             case Message.Ballot m -> (m.granted() ? "yes" : "no") + ", in term " + m.term();
-            case Message.Question m -> (m.fence() > 0 ? "from term " + m.fence() + ", " : "") + "how far does the log go?";
+            case Message.Question m ->
+                (m.fence() > 0 ? "from term " + m.fence() + ", " : "") + "how far does the log go?";
             case Message.Reply m ->
                 "to " + of(m.answer().position()) + ", in term " + m.answer().term();
             case Message.Absent m -> "absent: " + m.reason();

@@ -90,7 +90,10 @@ final class Rollbacks {
             evident += how == Replacement.OLD_FILES || how == Replacement.FOREIGN ? 1 : 0;
             hiddenFork |= how == Replacement.OLD_BLOCKS && !group.referee.includes(before, backup.state());
         }
-        if (count > 1 && count == members.size() - 1 && members.size() > 3 && !members.getLast().isUp()) {
+        if (count > 1
+                && count == members.size() - 1
+                && members.size() > 3
+                && !members.getLast().isUp()) {
             // Otherwise it would be the one that is spared, and no other has a sign of the loss.
             members.getLast().start();
             world.clock.runFor(LASTING_NANOS / 3);

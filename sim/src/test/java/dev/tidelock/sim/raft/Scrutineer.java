@@ -66,7 +66,9 @@ final class Scrutineer {
             when !request.pre() -> {
                 Campaign campaign = campaignsByNonce.computeIfAbsent(request.nonce(), _ -> campaignOf(from, request));
                 running.put(from, campaign);
-                world.moment(campaign.nonce() == request.nonce() ? "votes are asked for" : "votes are to be confirmed", from);
+                world.moment(
+                        campaign.nonce() == request.nonce() ? "votes are asked for" : "votes are to be confirmed",
+                        from);
             }
             case Message.Question question -> {
                 running.remove(from);
@@ -155,7 +157,8 @@ final class Scrutineer {
         Campaign won = running.get(leader);
         Members members = Members.ofPayload(append.entries().getFirst().payload());
         List<String> voters = members.all().stream()
-                .filter(id -> won != null && (members.isWide() ? won.confirmers().contains(id) : won.hasVoteOf(id)))
+                .filter(id ->
+                        won != null && (members.isWide() ? won.confirmers().contains(id) : won.hasVoteOf(id)))
                 .toList();
         for (List<String> list : List.of(members.current(), members.outgoing())) {
             long votes = list.stream()

@@ -33,7 +33,8 @@ class FoundingTest {
     void anEmptyServerDoesNotWaitForAFounderThatIsCutOff() throws IOException {
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var self = new Server("wiped", "a", "m", "", "", "wiped", 0);
-        var config = new MemberConfig(self, Path.of(""), listen, FOUNDERS, 0, 3, null, null, MemberConfig.Timing.DEFAULT);
+        var config =
+                new MemberConfig(self, Path.of(""), listen, FOUNDERS, 0, 3, null, null, MemberConfig.Timing.DEFAULT);
         var view = new CatalogView(Catalog.EMPTY);
         var edit = new Edit(Catalog.EMPTY);
         edit.put(Shard.of(Shard.CATALOG, "a", false, "well", FOUNDERS));

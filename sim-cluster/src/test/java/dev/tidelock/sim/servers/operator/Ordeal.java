@@ -32,10 +32,13 @@ enum Ordeal implements Kind {
 
     /** Those that a cluster in this state is promised to ride out. */
     static List<Ordeal> promisedTo(Stage stage, Status.Reply status) {
-        List<List<String>> groups = shards(status).map(Status.ShardStatus::copies).toList();
+        List<List<String>> groups =
+                shards(status).map(Status.ShardStatus::copies).toList();
         long mostAtASite = groups.stream()
                 .flatMap(copies -> Cluster.SITES.stream()
-                        .map(site -> copies.stream().filter(id -> id.startsWith(site)).count()))
+                        .map(site -> copies.stream()
+                                .filter(id -> id.startsWith(site))
+                                .count()))
                 .reduce(0L, Math::max);
         boolean five = groups.stream().allMatch(copies -> copies.size() == Shard.MOST_COPIES);
         return Stream.of(values())
@@ -99,7 +102,8 @@ enum Ordeal implements Kind {
             Answer<Status.Reply> answer = stage.status();
             List<Status.ShardStatus> unwell = answer.reply().stream()
                     .flatMap(Ordeal::shards)
-                    .filter(shard -> shard.leader() == null || String.valueOf(shard.waitingFor()).contains("the copy on"))
+                    .filter(shard -> shard.leader() == null
+                            || String.valueOf(shard.waitingFor()).contains("the copy on"))
                     .toList();
             if (answer.reply().isPresent() && unwell.isEmpty()) {
                 return;

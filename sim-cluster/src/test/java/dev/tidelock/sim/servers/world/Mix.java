@@ -67,6 +67,7 @@ public final class Mix {
     @Override
     public String toString() {
         return "%d servers, %d copies, %d connectors, %d operators, faulty %s, earlier level %s, bulky %s, lateness %s, %s"
-                .formatted(servers, copies, connectors, operators, faulty, beginsAtEarlierLevel, bulky, lateness, timing);
+                .formatted(
+                        servers, copies, connectors, operators, faulty, beginsAtEarlierLevel, bulky, lateness, timing);
     }
 }
