@@ -197,9 +197,9 @@ inline restartFromOldDisk(keptLength, oldTerm) {
     isMajority(answered[self], established(knownLength)) && leaderHeard[self])
 #define leaverIsAccountedFor (!REPLACING || knownLength < 2 || finalHeard[self] == HALF_OF_NEW || heardFrom(OLD) || !has(ASK_LEAVER))
 #define isFull ((heardFrom(members(knownLength)) && leaverIsAccountedFor) || admitsNewcomer)
-#define unheard (~answered[self] | bitOf(self))
+#define canSpare(list) (heardFrom(list) || 2 * (count((list) & ~answered[self]) + 1) <= count(list))
 #define sparesTheSilent (isWide(knownLength) && (has(EACH_LIST) -> \
-    !isMajority(unheard, current(knownLength)) && !isMajority(unheard, established(knownLength)) : !isQuorum(unheard, knownLength)))
+    canSpare(current(knownLength)) && canSpare(established(knownLength)) : canSpare(members(knownLength))))
 #define passIsOver (isFull || sparesTheSilent || (!has(ALL_ANSWERS) && isQuorum(answered[self], knownLength)))
 #define mustFence (WIDE && !isFull && !leaderHeard[self] && !hasFenced[self] && (isOpen[self] -> has(CLOSED_TO_SINK) : has(CLOSED_TERM)))
 #define mustConfirm (isWide(length[self]) && has(CONFIRMED_VOTES))

@@ -206,8 +206,8 @@ final class Census {
     }
 
     /**
-     * Whether the pass may end although some are {@link #missing}: whatever a majority has saved, one of the others that have
-     * answered has saved too. That holds with one bad disk, so with signs of a second it takes everyone.
+     * Whether the pass may end although some are {@link #missing}: whatever a majority has saved, one that has answered
+     * has on a good disk. That holds with one bad disk, so with signs of a second it takes everyone.
      */
     boolean canSpareTheSilent() {
         Members members = newest().members();
@@ -220,7 +220,7 @@ final class Census {
                 && !forced
                 && !forked
                 && bad <= 1
-                && members.meetsEveryMajority(server -> !server.equals(self) && answers.containsKey(server));
+                && members.canSpare(server -> !answers.containsKey(server));
     }
 
     /** Whether the leader of the highest term is among those that have answered. */

@@ -44,10 +44,12 @@ public record Members(List<String> current, List<String> outgoing) {
         return current.size() > 3 || outgoing.size() > 3;
     }
 
-    /** Whether some of these servers are in every majority of the members, and in every one of the outgoing. */
-    boolean meetsEveryMajority(Predicate<String> among) {
-        return Stream.of(current, outgoing)
-                .allMatch(list -> 2 * list.stream().filter(among).count() >= list.size());
+    /** Whether every majority of the members, and of the outgoing, keeps one that is present even if any one other fails. */
+    boolean canSpare(Predicate<String> absent) {
+        return Stream.of(current, outgoing).allMatch(list -> {
+            long count = list.stream().filter(absent).count();
+            return count == 0 || 2 * (count + 1) <= list.size();
+        });
     }
 
     boolean isQuorum(Predicate<String> agrees) {
