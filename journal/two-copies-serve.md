@@ -45,5 +45,9 @@ the witness together can vouch for its disk, so the partner must keep running me
 
 | Witness | Chosen | Covers a crash of |
 |---|---|---|
-| Another active server | If one answers on a machine of its own. It may be at the partner's site only if that site has two of the copies. | The process or its machine |
+| An active server at another site | If one answers. It may be at the partner's site only if that site has two of the copies. | The process, its machine or its site |
+| One at the copy's own site | Otherwise, if one answers on a machine of its own | The process or its machine |
 | The copy's own machine, through a file in `/dev/shm` | Otherwise. It needs Linux, and a container must keep its `/dev/shm` through a restart. | The process |
+
+Release 0.5.0 chose the own site first, as the likeliest to be in reach, and tried the next witness after 0.8 s of silence. So when one of nine servers was dead and another site lost power, three of ten shards lost a copy and its witness together, and waited for `recover`.
+Merely turning the order round would take 0.8 s for each server of a site that is cut off. A copy now calls up to three of each kind while it waits to promise, takes the best that has answered, and goes on calling those that are better. That also did away with a counter and a flag.

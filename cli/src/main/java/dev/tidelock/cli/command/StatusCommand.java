@@ -7,6 +7,7 @@ import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Status.ConnectorStatus;
 import dev.tidelock.cluster.api.Status.ShardStatus;
+import dev.tidelock.cluster.catalog.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -177,6 +178,9 @@ final class StatusCommand implements Callable<Integer> {
         if (status.servers().stream()
                 .anyMatch(server -> server.newestLevel() != null && server.newestLevel() > status.level())) {
             Output.line("  An upgrade is under way: `tidelock upgrade` says what is left.");
+        }
+        if (status.copies() != Shard.COPIES) {
+            Output.line("  The cluster keeps " + status.copies() + " copies.");
         }
         long full = status.connectors().stream()
                 .flatMap(each -> each.backlogs().stream())
