@@ -1,8 +1,13 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cli.backup.Transfers;
+import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Json;
 import java.util.List;
 import java.util.Map;
@@ -53,30 +58,68 @@ final class InspectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Inspect.Reply reply = page(null);
-        while (reply.next() != null) {
-            reply = joined(reply, page(reply.next()));
+        List<Inspect.Reply> replies;
+        try (Tidelock connection = cluster.connect()) {
+            replies = ask(ClusterOption.admin(connection));
         }
-        Output.noteIfUnconfirmed(reply.unconfirmed());
+        Inspect.Reply first = replies.getFirst();
+        boolean divided = !first.connector().equals(connector);
+        Output.noteIfUnconfirmed(first.unconfirmed());
         if (output.json) {
-            Output.line(Output.oneLine(Json.write(reply).toStringUtf8()));
+            Object answer = divided ? ImmutableMap.of("connector", connector, "partitions", replies) : first;
+            Output.line(Output.oneLine(Json.write(answer).toStringUtf8()));
         } else {
-            print(reply);
+            for (Inspect.Reply reply : replies) {
+                if (divided) {
+                    Output.line("== " + reply.connector());
+                }
+                print(reply);
+            }
         }
-        if (key != null && !output.json && reply.buffers().stream().anyMatch(InspectCommand::isLeftOut)) {
+        if (key != null && !output.json && first.buffers().stream().anyMatch(InspectCommand::isLeftOut)) {
             Output.note("Only joins and jobs have keys. To see what the other buffers hold, leave out --key.");
         }
-        reply.unreachable().forEach(part -> Output.note("Left out: " + part));
-        return reply.unreachable().isEmpty() ? 0 : Failure.UNKNOWN;
+        List<String> unreachable = replies.stream()
+                .flatMap(reply -> reply.unreachable().stream())
+                .distinct()
+                .toList();
+        unreachable.forEach(part -> Output.note("Left out: " + part));
+        return unreachable.isEmpty() ? 0 : Failure.UNKNOWN;
+    }
+
+    /** A reply holds items, so the cluster gives one for each partition and none for them all. */
+    private List<Inspect.Reply> ask(Transfers.Admin admin) {
+        try {
+            return List.of(whole(admin, connector));
+        } catch (TidelockException e) {
+            List<String> partitions = e.code() != TidelockException.Code.BAD_REQUEST
+                    ? List.of()
+                    : admin.call("status", new Status(connector), Status.Reply.class).connectors().stream()
+                            .map(Status.ConnectorStatus::name)
+                            .filter(name -> !name.equals(connector))
+                            .toList();
+            if (partitions.isEmpty()) {
+                throw e;
+            }
+            return partitions.stream().map(name -> whole(admin, name)).toList();
+        }
+    }
+
+    private Inspect.Reply whole(Transfers.Admin admin, String name) {
+        Inspect.Reply reply = page(admin, name, null);
+        while (reply.next() != null) {
+            reply = joined(reply, page(admin, name, reply.next()));
+        }
+        return reply;
     }
 
     private static boolean isLeftOut(Inspect.BufferContent buffer) {
         return Objects.equals(buffer.searched(), false) && !Objects.equals(buffer.fill(), 0L);
     }
 
-    private Inspect.Reply page(Inspect.@Nullable Rest after) {
+    private Inspect.Reply page(Transfers.Admin admin, String name, Inspect.@Nullable Rest after) {
         // Values come as text, and are printed as they stand: parsing one could change it.
-        return cluster.call("inspect", new Inspect(connector, limit, true, key, after), Inspect.Reply.class);
+        return admin.call("inspect", new Inspect(name, limit, true, key, after), Inspect.Reply.class);
     }
 
     private Inspect.Reply joined(Inspect.Reply first, Inspect.Reply more) {

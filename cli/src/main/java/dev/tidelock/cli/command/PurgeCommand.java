@@ -39,6 +39,9 @@ final class PurgeCommand implements Callable<Integer> {
             output.report(
                     reply,
                     () -> Output.line("Dropped " + Output.count(reply.dropped(), "item") + " of " + buffer + "."));
+            if (!reply.refusals().isEmpty()) {
+                throw Failure.refused("some partitions have kept their items: " + String.join("; ", reply.refusals()));
+            }
         }
         return 0;
     }

@@ -32,7 +32,10 @@ import picocli.CommandLine.Parameters;
 final class StatusCommand implements Callable<Integer> {
     private static final int NAMES_SHOWN = 6;
 
-    @Parameters(arity = "0..1", paramLabel = "CONNECTOR", description = "Show this connector's fragments and buffers.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "CONNECTOR",
+            description = "Show this connector's fragments and buffers, or list its partitions.")
     @Nullable
     String connector;
 
@@ -213,9 +216,9 @@ final class StatusCommand implements Callable<Integer> {
             Output.line("And %s, which --all lists, and --match chooses among."
                     .formatted(Output.count(status.rest().connectors(), "more connector")));
         }
-        if (connector != null) {
-            status.connectors().forEach(StatusCommand::printParts);
-        }
+        status.connectors().stream()
+                .filter(each -> each.name().equals(connector))
+                .forEach(StatusCommand::printParts);
         var backlogs = new BacklogTable();
         status.connectors().forEach(each -> backlogs.add(each.name(), each.backlogs()));
         backlogs.print(connector == null ? BacklogTable.USUAL_ROWS : Integer.MAX_VALUE);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "top",
@@ -35,6 +36,10 @@ final class TopCommand implements Runnable {
         LOAD,
         FILL
     }
+
+    @Parameters(arity = "0..1", paramLabel = "CONNECTOR", description = "Rank only this connector, or its partitions.")
+    @Nullable
+    String named;
 
     @Option(names = "--by", paramLabel = "load|fill", description = "How to rank the tables. Default: load")
     Order order = Order.LOAD;
@@ -69,9 +74,12 @@ final class TopCommand implements Runnable {
         if (rows < 1) {
             throw Failure.badInput("--rows must be at least 1");
         }
+        if (named != null && match != null) {
+            throw Failure.badInput("give either a connector or --match");
+        }
         boolean live = !once && !output.json && onTerminal();
         while (true) {
-            Top.Reply top = cluster.call("top", new Top(match, skip), Top.Reply.class);
+            Top.Reply top = cluster.call("top", new Top(named == null ? match : named, skip), Top.Reply.class);
             System.out.print(live ? CLEAR_SCREEN : "");
             output.report(top, () -> print(top));
             if (!live) {

@@ -49,7 +49,12 @@ final class TraceCommand implements Runnable {
                 .map(use ->
                         use.kind() + " " + use.name() + (use.value() == null ? "" : " " + Output.oneLine(use.value())))
                 .collect(Collectors.joining(", "));
-        Output.line(
-                "%s on %s%s: %s".formatted(step.step(), step.server(), step.negotiated() ? ", negotiated" : "", uses));
+        Output.line("%s%s on %s%s: %s"
+                .formatted(
+                        step.step(),
+                        step.partition() == null ? "" : " in @" + step.partition(),
+                        step.server(),
+                        step.negotiated() ? ", negotiated" : "",
+                        uses));
     }
 }

@@ -28,7 +28,6 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Footprint;
-import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
@@ -57,7 +56,9 @@ import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -180,13 +181,22 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     @Override
     public Dead.Page listDead(Dead.Listing request) {
-        Layout layout = lookFor(request.connector())
-                .catalog()
-                .requireDeployed(request.connector())
-                .layout();
+        Catalog catalog = lookFor(request.connector()).catalog();
+        return inPartitions(catalog, request.connector())
+                .map(all -> all.listDead(request, this::listDead))
+                .orElseGet(() -> listDead(catalog.requireDeployed(request.connector()), request));
+    }
+
+    private Dead.Page listDead(Deployment deployment, Dead.Listing request) {
         try (WorkPool.Lease memory = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.QUESTION, 0)) {
-            return inspector.letters(layout).list(request, memory);
+            return inspector.letters(deployment.layout()).list(request, memory);
         }
+    }
+
+    /** Empty unless the name stands for partitions. */
+    private Optional<PartitionQuestions> inPartitions(Catalog catalog, String connector) {
+        return Optional.ofNullable(catalog.deployments().firstPartition(connector))
+                .map(_ -> new PartitionQuestions(catalog.requireAll(connector), calls));
     }
 
     @Override
@@ -413,11 +423,15 @@ public final class AdminDispatcher implements ClusterAdmin {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "a port is written CONNECTOR/PORT, not '" + port + "'");
         }
-        Look look = lookFor(port.substring(0, slash));
+        String connector = port.substring(0, slash);
+        Look look = lookFor(connector);
         Catalog catalog = look.catalog();
-        Deployment deployment = catalog.requireDeployed(port.substring(0, slash));
-        Inquiry inquiry = new Inquiry(catalog, deployment, calls, leaderCalls, leaders);
-        return inquiry.answer(port.substring(slash + 1), look.unconfirmed());
+        Function<Deployment, Why.Reply> inquiry =
+                deployment -> new Inquiry(catalog, deployment, calls, leaderCalls, leaders)
+                        .answer(port.substring(slash + 1), look.unconfirmed());
+        return inPartitions(catalog, connector)
+                .map(all -> all.why(port, inquiry))
+                .orElseGet(() -> inquiry.apply(catalog.requireDeployed(connector)));
     }
 
     @Override
@@ -446,11 +460,13 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     @Override
     public Runnable trace(Trace request, Consumer<Trace.Step> listener) {
-        String connector = lookFor(request.connector())
-                .catalog()
-                .requireDeployed(request.connector())
-                .name();
-        return new Tracer(connector, view, calls, leaderCalls, listener).start();
+        Catalog catalog = lookFor(request.connector()).catalog();
+        BiFunction<String, Consumer<Trace.Step>, Runnable> start =
+                (connector, hearer) -> new Tracer(connector, view, calls, leaderCalls, hearer).start();
+        return inPartitions(catalog, request.connector())
+                .map(all -> all.trace(start, listener))
+                .orElseGet(() ->
+                        start.apply(catalog.requireDeployed(request.connector()).name(), listener));
     }
 
     /** Refreshes the view afterwards, so that this server routes by the change as soon as it has answered. */

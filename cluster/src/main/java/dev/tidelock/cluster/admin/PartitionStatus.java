@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What `status` says of a connector's partitions together. */
 final class PartitionStatus {
     private static final int VERSION_DIGITS = 8;
+    private static final int RUNS_SHOWN = 12;
 
     private PartitionStatus() {}
 
@@ -46,6 +47,11 @@ final class PartitionStatus {
         List<Deployment> all = catalog.requireAll(whole);
         if (!all.stream().allMatch(Deployment::isSettled)) {
             return Stream.empty();
+        }
+        if (all.stream().anyMatch(each -> each.layout().epoch() != partitioning.epoch())) {
+            return Stream.of("the partitions of " + whole
+                    + " divide the keys in different ways, since the catalog was recovered; empty them, and `deploy` "
+                    + whole + " again");
         }
         Map<String, RangeSet<Integer>> versions = new LinkedHashMap<>();
         RangeSet<Integer> missing = TreeRangeSet.create(List.of(Range.closedOpen(0, partitioning.count())));
@@ -74,10 +80,12 @@ final class PartitionStatus {
         return Ascii.truncate(row.layout().digest(), VERSION_DIGITS, "");
     }
 
-    private static String inWords(RangeSet<Integer> indexes) {
+    static String inWords(RangeSet<Integer> indexes) {
+        int more = indexes.asRanges().size() - RUNS_SHOWN;
         return indexes.asRanges().stream()
+                .limit(RUNS_SHOWN)
                 .map(run -> "@" + run.lowerEndpoint()
                         + (run.upperEndpoint() - run.lowerEndpoint() > 1 ? " to @" + (run.upperEndpoint() - 1) : ""))
-                .collect(Collectors.joining(", "));
+                .collect(Collectors.joining(", ", "", more > 0 ? " and others" : ""));
     }
 }

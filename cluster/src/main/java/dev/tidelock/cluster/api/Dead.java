@@ -25,6 +25,7 @@ public final class Dead {
      *
      * @param value as in {@link Inspect.Item}
      * @param omitted whether the value is too large for this server's heap to list
+     * @param partition the one that has it, if the listing named a connector with several
      */
     public record Letter(
             String id,
@@ -34,7 +35,14 @@ public final class Dead {
             @Nullable String buffer,
             @Nullable String expression,
             @Nullable String error,
-            @Nullable String at) {}
+            @Nullable String at,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer partition) {
+        public Letter in(int index) {
+            return new Letter(id, value, opaque, omitted, buffer, expression, error, at, index);
+        }
+    }
 
     /**
      * Asks for the first item of a buffer, or a cell's.

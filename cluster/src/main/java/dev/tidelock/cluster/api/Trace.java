@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,25 @@ public record Trace(String connector) {
      *
      * @param step its id, as clients see it
      * @param skipped steps before this one that were left out, because they came too fast or before their leader was asked
+     * @param partition the one that took it, if the trace named a connector with several
      */
-    public record Step(String step, boolean negotiated, String server, List<Use> uses, long skipped) {}
+    public record Step(
+            String step,
+            boolean negotiated,
+            String server,
+            List<Use> uses,
+            long skipped,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer partition) {
+        public Step(String step, boolean negotiated, String server, List<Use> uses, long skipped) {
+            this(step, negotiated, server, uses, skipped, null);
+        }
+
+        public Step in(int index) {
+            return new Step(step, negotiated, server, uses, skipped, index);
+        }
+    }
 
     /**
      * An end that the step used.

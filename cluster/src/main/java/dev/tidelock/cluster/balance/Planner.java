@@ -69,6 +69,9 @@ final class Planner {
     /** The share of a move's relief that counts if it takes a part away from its clients. */
     private static final double AWAY_FROM_CLIENTS = 0.5;
 
+    /** The share that counts if it piles a connector's partitions up. Their load comes and goes together, as does an outage. */
+    private static final double BESIDE_SIBLINGS = 0.5;
+
     private static final int TARGETS_PER_SITE = 6;
     private static final int PIECES_PER_SHARD = 48;
 
@@ -234,6 +237,9 @@ final class Planner {
             if (site(piece.group).equals(clients) && !site(to).equals(clients)) {
                 relief *= AWAY_FROM_CLIENTS;
             }
+            if (pilesUp(piece, to)) {
+                relief *= BESIDE_SIBLINGS;
+            }
             relief -=
                     Costs.copying(piece.demand.backlogBytes(), to.shard.copies().size());
             if (relief > (best == null ? least : best.relief()) && withMove(piece, to, machine::strain) < strain) {
@@ -261,12 +267,29 @@ final class Planner {
                                         group.shard.copies().size())
                         && !loadSnapshot.broughtNear().contains(piece.name())) {
                     List<Group> near = targets(piece).stream()
-                            .filter(to -> clients.equals(site(to)) && hasRoomFor(piece, to))
+                            .filter(to -> clients.equals(site(to)) && !pilesUp(piece, to) && hasRoomFor(piece, to))
                             .toList();
                     moveToBest(piece, near, "its clients are at site " + clients);
                 }
             }
         }
+    }
+
+    /** Whether the move would spread the partitions of the piece's connector less evenly over the machines. */
+    private static boolean pilesUp(Piece piece, Group to) {
+        long epoch = piece.deployment.layout().epoch();
+        return epoch != 0
+                && !to.head.equals(piece.group.head)
+                && partitionsLed(to.head, epoch) >= partitionsLed(piece.group.head, epoch);
+    }
+
+    /** An epoch is a version of the catalog, so no two connectors share one. */
+    private static long partitionsLed(Machine machine, long epoch) {
+        return machine.groups.stream()
+                .filter(group -> group.head.equals(machine))
+                .flatMap(group -> group.pieces.stream())
+                .filter(piece -> piece.deployment.layout().epoch() == epoch)
+                .count();
     }
 
     private boolean hasRoomFor(Piece piece, Group to) {

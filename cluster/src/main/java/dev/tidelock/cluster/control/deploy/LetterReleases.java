@@ -6,17 +6,36 @@ import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers `dead retry` and `dead drop` at the catalog's leader. */
-public record LetterReleases(CatalogWriter writer, Deployer deployer, Rollouts rollouts) {
+public record LetterReleases(CatalogWriter writer, Deployer deployer, Rollouts rollouts, Partitions partitions) {
     private static final Logger LOG = LoggerFactory.getLogger(LetterReleases.class);
 
-    /** Each run of letters takes a change, as a purge does. A repeat goes on from the last that took effect. */
+    /** Each partition looks for all the letters. If one refuses, those that no other has may be its own, and have stayed. */
     public Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
+        Partitions.Results<Dead.Outcome> all = partitions.ifDivided(
+                request.connector(), name -> releaseInOne(new Dead.Choice(name, request.ids()), retry, callId));
+        if (all == null) {
+            return releaseInOne(request, retry, callId);
+        }
+        long done = all.sum(Dead.Outcome::done);
+        List<Dead.Outcome> outcomes = done == 0 ? all.orRefuse("") : all.answers();
+        Set<String> unknown = new LinkedHashSet<>(request.ids());
+        outcomes.forEach(outcome -> unknown.retainAll(Set.copyOf(outcome.unknown())));
+        long stayed = all.sum(Dead.Outcome::stayed);
+        return all.refusals().isEmpty()
+                ? new Dead.Outcome(done, stayed, List.copyOf(unknown))
+                : new Dead.Outcome(done, stayed + unknown.size(), List.of());
+    }
+
+    /** Each run of letters takes a change, as a purge does. A repeat goes on from the last that took effect. */
+    private Dead.Outcome releaseInOne(Dead.Choice request, boolean retry, String callId) {
         String name = request.connector();
         return deployer.whenSettled(name, () -> {
             Optional<Intent.Progress> earlier = deployer.progress(name, callId);

@@ -80,7 +80,7 @@ public final class PartitionDeploys {
         // A question takes no turn with the calls that act, so this lock keeps it from seeing one of them half done.
         return deployer.whenSettled(whole, () -> {
             if (request.partitions() == null && whole.equals(request.name()) && !partitions.concerns(whole)) {
-                return attempt == Attempt.QUESTION
+                return attempt.isQuestion()
                         ? deployer.compareSettled(request, digest)
                         : Optional.of(deployer.deploySettled(request, digest, attempt));
             }
@@ -161,8 +161,12 @@ public final class PartitionDeploys {
         }
 
         Optional<Deploy.Reply> answer() {
-            boolean alike = wanted == null ? latest() == null : wanted.dividesLike(latest());
-            if (!running.isEmpty() && !alike) {
+            // A catalog that was recovered may have rows of several epochs.
+            boolean alike = running.stream()
+                    .map(row -> row.layout().partitioning())
+                    .allMatch(own ->
+                            wanted == null ? own == null : Partitioning.epochOf(own) == wanted.epoch() && own != null);
+            if (!alike && whole.equals(request.name())) {
                 return repartition();
             }
             List<String> missing = targets.stream()
@@ -173,7 +177,7 @@ public final class PartitionDeploys {
                     .map(Deployment::name)
                     .toList();
             if (missing.isEmpty() && outdated.isEmpty()) {
-                if (isQuestion()) {
+                if (attempt.isQuestion()) {
                     deployer.reaffirm(whole, present());
                 }
                 Optional<List<String>> made = attempt.earlierWork();
@@ -182,7 +186,7 @@ public final class PartitionDeploys {
             if (!outdated.isEmpty() && !request.confirm()) {
                 return Optional.of(shown(change(outdated)));
             }
-            if (isQuestion()) {
+            if (attempt.isQuestion()) {
                 return Optional.empty();
             }
             List<Deploy.Reply> changes = outdated.isEmpty() ? List.of() : change(outdated);
@@ -190,10 +194,6 @@ public final class PartitionDeploys {
                 add(missing);
             }
             return Optional.of(reply(true, true, difference(changes)));
-        }
-
-        private boolean isQuestion() {
-            return attempt == Attempt.QUESTION;
         }
 
         private List<Deployment> present() {
@@ -206,14 +206,12 @@ public final class PartitionDeploys {
             if (wanted == null) {
                 return List.of(deployer.deploySettled(request, digest, attempt));
             }
-            return partitions.each(
-                    outdated,
-                    name -> deployer.deploy(request.forPartition(name, wanted), digest, attempt),
-                    () -> request.confirm() && targets.size() > 1
-                            ? present().stream()
-                                            .filter(row -> row.layout().digest().equals(digest))
-                                            .count() + " of " + targets.size()
-                                    + " partitions run the new version, and the same command changes the rest"
+            Partitions.Results<Deploy.Reply> results = partitions.each(
+                    outdated, name -> deployer.deploy(request.forPartition(name, wanted), digest, attempt));
+            return results.orRefuse(
+                    request.confirm()
+                            ? "all but " + results.refusals().size() + " of the " + targets.size()
+                                    + " partitions have changed, and the same command changes the rest"
                             : "");
         }
 
@@ -235,7 +233,7 @@ public final class PartitionDeploys {
             if (!request.confirm()) {
                 return Optional.of(reply(running.getFirst().layout(), true, false, difference));
             }
-            if (isQuestion()) {
+            if (attempt.isQuestion()) {
                 return Optional.empty();
             }
             Recipe recipe = recipe();
@@ -263,7 +261,12 @@ public final class PartitionDeploys {
                     .toList();
             deployer.whenSettled(names, () -> {
                 // The balancer may have moved some since.
-                rollouts.jointStop().stop(writer.committed().requireAll(whole), plan);
+                rollouts.jointStop()
+                        .stop(
+                                running.stream()
+                                        .map(row -> writer.committed().requireDeployed(row.name()))
+                                        .toList(),
+                                plan);
                 rollouts.finishAll(names);
                 return true;
             });
@@ -296,7 +299,7 @@ public final class PartitionDeploys {
         /** @param closed by name, the rows of those that have just been stopped to make way */
         private void install(Edit edit, Recipe usual, List<String> names, Map<String, Deployment> closed) {
             PrimitiveIterator.OfLong ids = edit.layoutIds(names.size());
-            boolean isNew = wanted == null ? latest() != null : wanted.epoch() == 0;
+            boolean isNew = !closed.isEmpty() || (wanted == null ? latest() != null : wanted.epoch() == 0);
             Partitioning partitioning = wanted != null && isNew ? wanted.inEpoch(edit.version()) : wanted;
             Settings settings = usual.settings().with(partitioning);
             Slots slots = usual.forPartition(names.getFirst(), settings).slots(edit, roster);

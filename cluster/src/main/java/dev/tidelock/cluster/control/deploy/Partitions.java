@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control.deploy;
 
 import com.google.common.collect.Lists;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.rpc.Calls;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Has a call that names a connector with partitions do its work on each of them. */
@@ -32,19 +34,20 @@ public record Partitions(CatalogWriter writer, Calls calls) {
                 .toList();
     }
 
-    /** Those of the connector itself, or else of all its partitions. */
-    public List<String> deployed(String name) {
-        return writer.committed().requireAll(name).stream()
-                .map(Deployment::name)
-                .toList();
+    /** Null unless the name stands for partitions. Otherwise it is what {@link #each} has made of those. */
+    public <R> @Nullable Results<R> ifDivided(String name, Function<String, R> work) {
+        Catalog catalog = writer.committed();
+        return catalog.deployments().firstPartition(name) == null
+                ? null
+                : each(Lists.transform(catalog.requireAll(name), Deployment::name), work);
     }
 
     /**
-     * Goes through all, even if some fail, and then throws for the first of those. An outcome that is unknown goes before a refusal.
+     * Goes through all, even if some refuse.
      *
-     * @param progress in words, what has been done in spite of a failure; empty if that needs no saying
+     * @throws ClusterException after that, if one's outcome is unknown
      */
-    public <R> List<R> each(List<String> names, Function<String, R> work, Supplier<String> progress) {
+    public <R> Results<R> each(List<String> names, Function<String, R> work) {
         List<R> results = new ArrayList<>();
         List<ClusterException> failures = new ArrayList<>();
         for (List<String> some : Lists.partition(names, Math.clamp(names.size() / SHARE_AT_ONCE, 1, MOST_AT_ONCE))) {
@@ -53,15 +56,31 @@ public record Partitions(CatalogWriter writer, Calls calls) {
                 Optional.ofNullable(tried.failure()).ifPresent(failures::add);
             });
         }
-        if (failures.isEmpty()) {
-            return results;
+        for (ClusterException failure : failures) {
+            if (failure.kind() == ClusterException.Kind.UNAVAILABLE
+                    || failure.kind() == ClusterException.Kind.UNCERTAIN) {
+                throw failure;
+            }
         }
-        ClusterException first = failures.stream()
-                .filter(failure -> failure.kind() == ClusterException.Kind.UNAVAILABLE)
-                .findFirst()
-                .orElse(failures.getFirst());
-        String done = progress.get();
-        throw done.isEmpty() ? first : new ClusterException(first.kind(), done + ": " + first.getMessage());
+        return new Results<>(results, failures);
+    }
+
+    /** What some partitions have answered, and why the others have not changed. */
+    public record Results<R>(List<R> answers, List<ClusterException> refusals) {
+        /** Throws the first refusal, after those words on what has been done in spite of it. */
+        public List<R> orRefuse(String progress) {
+            if (refusals.isEmpty()) {
+                return answers;
+            }
+            ClusterException first = refusals.getFirst();
+            throw answers.isEmpty() || progress.isEmpty()
+                    ? first
+                    : new ClusterException(first.kind(), progress + ": " + first.getMessage());
+        }
+
+        long sum(ToLongFunction<R> count) {
+            return answers.stream().mapToLong(count).sum();
+        }
     }
 
     private record Tried<R>(@Nullable R result, @Nullable ClusterException failure) {}

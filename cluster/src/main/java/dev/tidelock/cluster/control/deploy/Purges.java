@@ -13,11 +13,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers `purge` at the catalog's leader. */
-public record Purges(CatalogWriter writer, Deployer deployer) {
+public record Purges(CatalogWriter writer, Deployer deployer, Partitions partitions) {
     private static final Logger LOG = LoggerFactory.getLogger(Purges.class);
 
-    /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
+    private static final int REFUSALS_SHOWN = 5;
+
+    /** A refusal would deny what some partitions have dropped, so the reply then names the others. */
     public Purge.Reply purge(Purge request, String callId) {
+        Partitions.Results<Purge.Reply> all =
+                partitions.ifDivided(request.connector(), name -> purgeOne(new Purge(name, request.buffer()), callId));
+        if (all == null) {
+            return purgeOne(request, callId);
+        }
+        if (all.answers().isEmpty()) {
+            throw all.refusals().getFirst();
+        }
+        return new Purge.Reply(
+                request.connector(),
+                request.buffer(),
+                all.sum(Purge.Reply::dropped),
+                all.refusals().stream()
+                        .limit(REFUSALS_SHOWN)
+                        .map(refusal -> String.valueOf(refusal.getMessage()))
+                        .toList());
+    }
+
+    /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
+    private Purge.Reply purgeOne(Purge request, String callId) {
         String name = request.connector();
         return deployer.whenSettled(name, () -> {
             // A repeat, after a lost answer, must not drop what has come since.

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Mobility;
 import dev.tidelock.cluster.catalog.Moving;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.deploy.Deployer;
+import dev.tidelock.cluster.control.deploy.Partitions;
 import dev.tidelock.cluster.control.rollout.Capacity;
 import dev.tidelock.cluster.control.rollout.DiskRoom;
 import dev.tidelock.cluster.control.rollout.Refusals;
@@ -95,6 +96,23 @@ public final class Moves {
     }
 
     public Move.Reply answer(Move request, Attempt attempt) {
+        String name = request.connector();
+        Partitions.Results<Move.Reply> all = new Partitions(writer, calls)
+                .ifDivided(
+                        name, partition -> answerForOne(new Move(partition, request.to(), request.release()), attempt));
+        if (all == null) {
+            return answerForOne(request, attempt);
+        }
+        List<Move.Reply> replies = all.orRefuse("the other partitions of " + name + " have been moved");
+        Move.Reply first = replies.getFirst();
+        return new Move.Reply(
+                name,
+                first.keptAt(),
+                replies.stream().anyMatch(Move.Reply::moved),
+                first.message().replace(first.connector(), name));
+    }
+
+    private Move.Reply answerForOne(Move request, Attempt attempt) {
         String name = request.connector();
         String server = request.to();
         if ((server == null) != request.release()) {

@@ -24,6 +24,10 @@ public interface Attempt {
         }
     };
 
+    default boolean isQuestion() {
+        return equals(QUESTION);
+    }
+
     /** The same in all tries. */
     String callId();
 

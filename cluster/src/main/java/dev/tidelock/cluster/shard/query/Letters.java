@@ -57,7 +57,7 @@ public final class Letters {
             Queries.Item item = Queries.Item.of(letter.item());
             DeadLetter.Cause cause = letter.cause();
             return cause == null
-                    ? new Dead.Letter(id, item.json(asText), item.opaque(), omitted, null, null, null, null)
+                    ? new Dead.Letter(id, item.json(asText), item.opaque(), omitted, null, null, null, null, null)
                     : new Dead.Letter(
                             id,
                             item.json(asText),
@@ -66,7 +66,8 @@ public final class Letters {
                             cause.buffer(),
                             cause.expression(),
                             cause.error(),
-                            Instant.ofEpochMilli(cause.epochMillis()).toString());
+                            Instant.ofEpochMilli(cause.epochMillis()).toString(),
+                            null);
         }
     }
 

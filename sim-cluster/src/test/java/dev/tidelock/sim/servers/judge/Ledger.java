@@ -115,15 +115,25 @@ public final class Ledger {
             }
         }
 
+        requireCounted(
+                dropped.size() + bad.size(),
+                drops,
+                "%s lacks %s and the letters %s".formatted(name, dropped, bad.keySet()));
+        return Sets.union(dropped, asLetters);
+    }
+
+    public static void requireCounted(long missing, List<Drop> drops, String lack) {
         long told = drops.stream()
                 .mapToLong(drop -> drop.count() == null ? 0 : drop.count())
                 .sum();
-        int missing = dropped.size() + bad.size();
         require(
                 missing == told || (missing > told && drops.stream().anyMatch(drop -> drop.count() == null)),
-                "the counts of dropped items are untrue: %s lacks %s and the letters %s, but %s"
-                        .formatted(name, dropped, bad.keySet(), drops));
-        return Sets.union(dropped, asLetters);
+                "the counts of dropped items are untrue: " + lack + ", but " + drops);
+    }
+
+    /** Of the operations that have completed at a port. */
+    public int count(String port) {
+        return completed(port).size();
     }
 
     private boolean mayBeDropped(Entry put, long byNanos) {

@@ -1,17 +1,10 @@
 package dev.tidelock.sim.servers.judge;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.tidelock.sim.servers.world.World;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** The admin calls about one connector's name. They overlap, so it searches for an order in which each answer is true. */
+/** The admin calls about one connector's name, and the states that they can lead to. */
 public final class NameModel {
     public static final int NOT_DEPLOYED = -1;
 
@@ -30,58 +23,18 @@ public final class NameModel {
         }
     }
 
-    private record Call(String words, Span span, Meaning meaning) {}
-
-    private record Position(BitSet placed, State state) {}
-
-    private final String name;
-    private final List<Call> calls = new ArrayList<>();
+    private final CallOrder<State> calls;
 
     public NameModel(String name) {
-        this.name = name;
+        calls = new CallOrder<>(name);
     }
 
-    /** A call without an answer may act at any later time, or never. */
+    /** See {@link CallOrder#add}. */
     public void add(String words, Span span, Meaning meaning) {
-        calls.add(new Call(words, span, meaning));
+        calls.add(words, span, meaning);
     }
 
     public void check() {
-        if (!explains(new Position(new BitSet(), new State(NOT_DEPLOYED, false)), new HashSet<>())) {
-            World.require(
-                    false,
-                    "no order explains the admin answers: about " + name
-                            + calls.stream()
-                                    .map(call -> "\n  " + call.span() + " " + call.words())
-                                    .collect(joining()));
-        }
-    }
-
-    private boolean explains(Position position, Set<Position> tried) {
-        long firstAnswerNanos = Span.NEVER;
-        for (int i = position.placed().nextClearBit(0);
-                i < calls.size();
-                i = position.placed().nextClearBit(i + 1)) {
-            firstAnswerNanos = Math.min(firstAnswerNanos, calls.get(i).span().answeredNanos());
-        }
-        if (firstAnswerNanos == Span.NEVER) {
-            return true;
-        }
-        for (int i = position.placed().nextClearBit(0);
-                i < calls.size();
-                i = position.placed().nextClearBit(i + 1)) {
-            if (calls.get(i).span().sentNanos() <= firstAnswerNanos) {
-                BitSet placed = (BitSet) position.placed().clone();
-                placed.set(i);
-                for (State next : calls.get(i).meaning().apply(position.state())) {
-                    boolean idle = calls.get(i).span().answeredNanos() == Span.NEVER && next.equals(position.state());
-                    var after = new Position(placed, next);
-                    if (!idle && tried.add(after) && explains(after, tried)) {
-                        return true;
-                    }
-                }
-            }
-        }
-        return false;
+        calls.check(new State(NOT_DEPLOYED, false));
     }
 }

@@ -144,7 +144,7 @@ final class Client {
         }
     }
 
-    private static List<?> outcome(Response response) {
+    static List<?> outcome(Response response) {
         return response.getCompletedList().stream()
                 .map(completed -> List.of(completed.getStepsList(), completed.getValuesList()))
                 .toList();
@@ -203,6 +203,11 @@ final class Client {
     }
 
     private CompletableFuture<Response> send(Request request, Duration timeout) {
+        return send(stage, request, timeout);
+    }
+
+    static CompletableFuture<Response> send(Stage stage, Request request, Duration timeout) {
+        World world = stage.world;
         boolean hangsUp = world.stormy && world.mix.faulty && world.chance(0.05);
         Duration connected = hangsUp ? Duration.ofNanos(world.span(500)) : Duration.ofDays(1);
         return stage.cluster.any().call(server -> carry(server, request, timeout, connected));

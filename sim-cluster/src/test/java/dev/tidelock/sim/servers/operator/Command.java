@@ -145,7 +145,7 @@ enum Command implements Kind {
     }
 
     /** Whatever the answer is, the server must meet no bug. */
-    private static void question(Stage stage, String name) {
+    static void question(Stage stage, String name) {
         Desk desk = stage.desk;
         String port = name + "/" + stage.world.pick(List.of("in", "out", "p", "never"));
         switch (stage.world.random.nextInt(5)) {

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.sim.servers.judge.Division;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
 import java.util.ArrayList;
@@ -70,10 +71,11 @@ final class Healing {
             if (!connector.state().equals("running")) {
                 troubles.add(connector.name() + " is " + connector.state());
             }
-            // These two ask for other servers or for takes, and block no admin call.
+            // These ask for other servers, for takes or for a deploy, and block no admin call.
             connector.problems().stream()
-                    .filter(problem ->
-                            !problem.contains("is placed at site") && !problem.contains("holds its writers back"))
+                    .filter(problem -> !problem.contains("is placed at site")
+                            && !problem.contains("holds its writers back")
+                            && !problem.contains("partitions"))
                     .forEach(problem -> troubles.add(connector.name() + ": " + problem));
         }
         troubles.addAll(status.problems());
@@ -128,6 +130,12 @@ final class Healing {
                     tenant.undeploy(true, false);
                 }
             }
+            for (Family family : stage.families) {
+                if (advice.lines().anyMatch(line -> line.contains("undeploy") && line.contains(Family.NAME))) {
+                    family.damaged = true;
+                    family.undeploy(Division.WHOLE, true, false);
+                }
+            }
         }
     }
 
@@ -143,6 +151,11 @@ final class Healing {
                     || answer.reply()
                             .filter(reply -> reply.connectors().contains(tenant.name))
                             .isPresent();
+        }
+        for (Family family : stage.families) {
+            family.damaged |= answer.isUnknown()
+                    || answer.reply().stream()
+                            .anyMatch(reply -> reply.connectors().stream().anyMatch(Family::includes));
         }
         return answer.toString();
     }

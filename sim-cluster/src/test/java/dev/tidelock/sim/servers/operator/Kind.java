@@ -14,7 +14,8 @@ interface Kind {
     }
 
     static List<Kind> all() {
-        return Stream.<Kind[]>of(Command.values(), Fault.values(), Disaster.values(), Ordeal.values())
+        return Stream.<Kind[]>of(
+                        Command.values(), PartitionCommand.values(), Fault.values(), Disaster.values(), Ordeal.values())
                 .flatMap(Stream::of)
                 .toList();
     }

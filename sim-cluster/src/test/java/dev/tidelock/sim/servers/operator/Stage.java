@@ -23,6 +23,10 @@ final class Stage {
     final Cluster cluster;
     final Desk desk;
     final List<Tenant> tenants = new ArrayList<>();
+
+    /** None, or the one connector that has partitions. */
+    final List<Family> families = new ArrayList<>();
+
     final List<SavedBackup> backups = new ArrayList<>();
 
     /** By token, the call that revoked it. */
@@ -50,6 +54,9 @@ final class Stage {
         Stream.of("alpha", Shape.FILTERED)
                 .limit(world.mix.connectors)
                 .forEach(name -> tenants.add(new Tenant(this, name)));
+        if (world.chance(0.35)) {
+            families.add(new Family(this));
+        }
     }
 
     /** Healing waits for its end. */

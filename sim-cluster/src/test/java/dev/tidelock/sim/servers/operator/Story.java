@@ -7,6 +7,7 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.sim.servers.judge.Division;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.judge.Leftovers;
 import dev.tidelock.sim.servers.judge.NameModel;
@@ -59,6 +60,10 @@ public final class Story {
                 tenant.damaged = true;
                 tenant.clients.forEach(Client::abandon);
             }
+            for (Family family : stage.families) {
+                family.damaged = true;
+                family.clients.forEach(RoutingClient::abandon);
+            }
             storm(stage, disaster);
             var _ = new Healing(stage).run();
         }
@@ -66,6 +71,7 @@ public final class Story {
             ordeal(stage);
         }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
+        stage.families.forEach(family -> verdicts.addAll(new FamilyAudit(stage, family).afterStorm()));
         if (disaster == null && world.mix.bulky) {
             stage.backups.clear();
             new Audit(stage, stage.anyTenant()).fillBacklog();
@@ -76,6 +82,7 @@ public final class Story {
         }
         List<Ledger> ledgers = new ArrayList<>(
                 stage.tenants.stream().map(tenant -> tenant.ledger).toList());
+        stage.families.forEach(family -> ledgers.addAll(family.ledgers()));
         if (stage.disaster == null || stage.disaster.sparesCatalog()) {
             stage.tenants.stream()
                     .filter(tenant -> !tenant.damaged)
@@ -89,6 +96,7 @@ public final class Story {
         if (stage.disaster == null && !stage.backups.isEmpty()) {
             restore(stage, world.pick(stage.backups));
             stage.tenants.forEach(tenant -> ledgers.add(tenant.ledger));
+            stage.families.forEach(family -> ledgers.addAll(family.ledgers()));
             empty(stage);
             requireRevoked(stage);
         }
@@ -120,6 +128,7 @@ public final class Story {
                 Kind.draw(world, commands).run(stage);
             });
         }
+        stage.families.forEach(family -> startOn(stage, family));
         startFaults(stage);
         long stormNanos = world.mix.stormMillis * MILLISECOND;
         long earlyNanos = world.random.nextLong(stormNanos);
@@ -130,6 +139,21 @@ public final class Story {
         stage.disaster = disaster;
         strike.run();
         stage.tenants.forEach(tenant -> tenant.clients.forEach(Client::stop));
+        stage.families.forEach(family -> family.clients.forEach(RoutingClient::stop));
+    }
+
+    private void startOn(Stage stage, Family family) {
+        stage.inBackground(() -> family.deploy(family.lastAsked, world.pick(family.shapes), true));
+        family.startClients();
+        List<PartitionCommand> commands = Kind.menu(world, PartitionCommand.values());
+        for (int count = 0; count < Math.min(2, world.mix.operators); count++) {
+            whileStormy(stage, world.mix.commandEveryMillis, () -> {
+                if (world.chance(world.mix.aimedFaults)) {
+                    Fault.KILL_CATALOG_LEADER_AFTER_A_WRITE.strike(stage);
+                }
+                Kind.draw(world, commands).run(stage, family);
+            });
+        }
     }
 
     private void ordeal(Stage stage) {
@@ -209,6 +233,8 @@ public final class Story {
                     answer.reply().isPresent() || answer.isNotFound(),
                     "undeploy fails in a healthy cluster: " + answer);
         });
+        stage.families.forEach(
+                family -> family.undeploy(Division.WHOLE, true, true).require("undeploy"));
         Status.Reply status = new Healing(stage).run();
         require(status.connectors().isEmpty(), "an undeployed connector is listed: " + status.connectors());
         if (stage.disaster != null) {
@@ -229,6 +255,8 @@ public final class Story {
     private void restore(Stage stage, SavedBackup backup) {
         List<Tenant> originals = List.copyOf(stage.tenants);
         stage.tenants.replaceAll(tenant -> new Tenant(stage, tenant.name));
+        List<Family> divided = List.copyOf(stage.families);
+        stage.families.replaceAll(_ -> new Family(stage));
         boolean fresh = world.chance(0.6);
         if (fresh) {
             world.note("restore goes to a new cluster", "");
@@ -255,6 +283,7 @@ public final class Story {
         for (int i = 0; i < originals.size(); i++) {
             auditRestored(stage, stage.tenants.get(i), originals.get(i), backup, fresh);
         }
+        divided.forEach(original -> new FamilyAudit(stage, stage.families.getFirst()).afterRestore(original, backup));
     }
 
     /** An operator tries a new cluster before the restore. Its versions count as those of the old one did, so ids may coincide. */
