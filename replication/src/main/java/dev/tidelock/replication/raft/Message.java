@@ -45,6 +45,8 @@ public sealed interface Message {
     record VoteRequest(long term, boolean pre, Position last, long nonce) implements InTerm {}
 
     /**
+     * The answer to a {@link VoteRequest}.
+     *
      * @param run is drawn at each start of the voter
      * @param restarted the copies that the voter has seen start since it last knew the group to work
      */
