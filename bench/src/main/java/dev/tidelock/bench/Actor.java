@@ -8,9 +8,13 @@ import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.keys.KeyHash;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.verify.LiveChecker;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated service, with connections of its own. The run's thread leads it through its phases. */
@@ -27,20 +31,34 @@ final class Actor {
     private @Nullable Source source;
     private @Nullable Reader reader;
 
-    Actor(Member member, String runName, ClusterOptions cluster) {
+    /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
+    Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster) {
         this.member = member;
-        name = runName + "-" + member.number();
+        String plain = runName + "-" + member.number();
+        name = partitionsByName == 0
+                ? plain
+                : IntStream.iterate(0, n -> n + 1)
+                        .mapToObj(n -> plain + "-" + n)
+                        .filter(each -> KeyHash.partition(KeyHash.of(each), partitionsByName)
+                                == member.port().partition())
+                        .findFirst()
+                        .orElseThrow();
         connection = Tidelock.connect(cluster);
         thread = connection.executor();
         putPort = member.putPort();
     }
 
+    /** The library routes each put, as it would for any service, though this one has only one partition's. */
     void open() {
+        SessionOptions options = SessionOptions.throwaway(name);
+        if (putPort.partition() != PartitionNames.NONE) {
+            options = options.inPartitions(Set.of(putPort.partition()));
+        }
         if (member.writes()) {
-            portWriter = connection.writer(putPort.toString(), SessionOptions.throwaway(name));
+            portWriter = connection.writer(putPort.whole().toString(), options);
         }
         if (member.entry().role() != Role.PUT) {
-            portReader = connection.reader(member.port().toString(), SessionOptions.throwaway(name));
+            portReader = connection.reader(member.port().whole().toString(), options);
         }
     }
 

@@ -1,10 +1,11 @@
 package dev.tidelock.bench;
 
+import com.google.common.collect.Maps;
+import dev.tidelock.bench.Workload.Deployment;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
-import dev.tidelock.model.Connector;
+import dev.tidelock.verify.HistoryChecker;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -40,12 +41,16 @@ public final class Bench {
         }
     }
 
-    /** The connectors that a workload deploys, by name, as the history checker needs them. */
-    public static Map<String, Connector> connectors(Path workload) {
-        Map<String, Connector> connectors = new LinkedHashMap<>();
-        WorkloadFile.read(workload)
-                .deployments()
-                .forEach((name, deployment) -> connectors.put(name, deployment.connector()));
-        return connectors;
+    /** A checker for histories of the connectors that a workload deploys. */
+    public static HistoryChecker checker(Path workload) {
+        Map<String, Deployment> deployments = WorkloadFile.read(workload).deployments();
+        HistoryChecker checker = new HistoryChecker(Maps.transformValues(deployments, Deployment::connector));
+        deployments.forEach((name, deployment) -> {
+            if (deployment.division() != null) {
+                checker.partitioned(
+                        name, deployment.division().key(), deployment.division().count());
+            }
+        });
+        return checker;
     }
 }

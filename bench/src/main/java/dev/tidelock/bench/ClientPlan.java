@@ -1,8 +1,11 @@
 package dev.tidelock.bench;
 
+import dev.tidelock.bench.Workload.Division;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
+import dev.tidelock.keys.KeyHash;
+import dev.tidelock.keys.PartitionNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,20 +13,33 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of a run, with their rates and sites. Every process of the run works out the same. */
 final class ClientPlan {
     /**
-     * One client.
+     * One client, or all that it does at one partition.
      *
      * @param number its place in the cast
+     * @param port a partition's, if the connector has any
+     * @param client its place among the entry's clients of the port
      * @param putsPerSecond its mean over the run; 0 unless it is an open-loop writer
      */
-    record Member(int number, int entryIndex, Entry entry, Port port, double putsPerSecond, String site) {
+    record Member(
+            int number,
+            int entryIndex,
+            Entry entry,
+            Port port,
+            int client,
+            Slice slice,
+            double putsPerSecond,
+            String site) {
         boolean writes() {
             return entry.role() != Role.TAKE;
         }
@@ -40,38 +56,114 @@ final class ClientPlan {
     private static final int DRAWS_AVERAGED = 64;
 
     private final List<Member> members = new ArrayList<>();
+    private final Workload workload;
     private final List<String> sites;
     private final double rate;
     private final long seed;
     private final Map<Integer, Draw> latestDraws = new HashMap<>();
+    private final Map<String, Integer> partitionCounts = new HashMap<>();
+
+    /** Each partition, and each connector without any, with its place among them. */
+    private final Map<String, Integer> connectors = new LinkedHashMap<>();
 
     /** The hot connectors are drawn {@code draws} times in the run. */
     ClientPlan(Workload workload, double rate, long seed, List<String> sites, long draws) {
+        this.workload = workload;
         this.sites = sites;
         this.rate = rate;
         this.seed = seed;
-        List<String> connectors = List.copyOf(workload.deployments().keySet());
-        Map<String, Integer> connectorIndex = new HashMap<>();
-        connectors.forEach(name -> connectorIndex.put(name, connectorIndex.size()));
-        for (int entryIndex = 0; entryIndex < workload.load().size(); entryIndex++) {
-            Entry entry = workload.load().get(entryIndex);
-            Map<Port, Double> shares = new HashMap<>();
-            long averaged = Math.min(draws, DRAWS_AVERAGED);
-            for (long draw = 0; draw < averaged; draw++) {
-                shares(entry, draw).forEach((port, share) -> shares.merge(port, share / averaged, Double::sum));
+        List<Map<Port, Double>> meanShares = Stream.<Map<Port, Double>>generate(HashMap::new)
+                .limit(workload.load().size())
+                .toList();
+        Map<String, Double> peaks = new HashMap<>();
+        long averaged = Math.min(draws, DRAWS_AVERAGED);
+        for (long draw = 0; draw < averaged; draw++) {
+            Map<String, Double> offered = new HashMap<>();
+            for (int entryIndex = 0; entryIndex < meanShares.size(); entryIndex++) {
+                Entry entry = workload.load().get(entryIndex);
+                Map<Port, Double> means = meanShares.get(entryIndex);
+                shares(entry, draw).forEach((port, share) -> {
+                    means.merge(port, share / averaged, Double::sum);
+                    offered.merge(port.connector(), rate * entry.share() * share, Double::sum);
+                });
             }
+            offered.forEach((name, puts) -> peaks.merge(name, puts, Math::max));
+        }
+        workload.deployments().forEach((name, deployment) -> {
+            if (deployment.division() != null) {
+                partitionCounts.put(name, deployment.division().countAt(peaks.getOrDefault(name, 0.0)));
+            }
+            connectorsOf(name).forEach(connector -> connectors.put(connector, connectors.size()));
+        });
+        for (int entryIndex = 0; entryIndex < meanShares.size(); entryIndex++) {
+            Entry entry = workload.load().get(entryIndex);
             for (Port port : entry.ports()) {
-                double each = rateOfEach(entry, port, shares);
-                for (int i = 0; i < entry.clients(); i++) {
+                cast(entryIndex, port, rateOfEach(entry, port, meanShares.get(entryIndex)));
+            }
+        }
+    }
+
+    /** Adds an entry's clients of one port. */
+    private void cast(int entryIndex, Port port, double putsPerSecond) {
+        Entry entry = workload.load().get(entryIndex);
+        Division division = workload.deployment(port.connector()).division();
+        int count = partitionCount(port.connector());
+        boolean puts = entry.role() == Role.PUT;
+        String key = division == null ? null : division.key();
+        for (int partition = 0; partition < Math.max(1, count); partition++) {
+            Port own = count == 0 ? port : port.in(partition);
+            Slice slice =
+                    puts && key != null ? Slice.of(entry.shape(), key, partition, count) : Slice.whole(entry.shape());
+            for (int client = 0; client < entry.clients() && slice.share() > 0; client++) {
+                if (count == 0
+                        || !puts
+                        || key != null
+                        || partition == partitionOfName(entryIndex, port, client, count)) {
                     // Keeping a connector's clients at one site lets one process see all of its items.
                     int turn = connectors.size() >= sites.size()
-                            ? connectorIndex.getOrDefault(port.connector(), 0)
+                            ? connectors.getOrDefault(own.connector(), 0)
                             : members.size();
                     String site = entry.site() != null ? entry.site() : sites.get(turn % sites.size());
-                    members.add(new Member(members.size(), entryIndex, entry, port, each, site));
+                    members.add(new Member(
+                            members.size(),
+                            entryIndex,
+                            entry,
+                            own,
+                            client,
+                            slice,
+                            putsPerSecond * slice.share(),
+                            site));
                 }
             }
         }
+        BenchOptions.require(
+                members.size() <= WorkloadFile.MAX_CLIENTS,
+                entry.place() + ": a workload may have at most " + WorkloadFile.MAX_CLIENTS
+                        + " clients, counting one for each partition");
+    }
+
+    /** As uneven as real names would be. The client then gets a name that belongs there, since each run needs new ones. */
+    private int partitionOfName(int entryIndex, Port port, int client, int count) {
+        return KeyHash.partition(KeyHash.of(seed + " " + entryIndex + " " + port + " " + client), count);
+    }
+
+    /** 0 if the connector has none. */
+    int partitionCount(String deployment) {
+        return partitionCounts.getOrDefault(deployment, 0);
+    }
+
+    /** The names under which {@code status} shows it. */
+    List<String> connectorsOf(String deployment) {
+        int count = partitionCount(deployment);
+        return count == 0
+                ? List.of(deployment)
+                : IntStream.range(0, count)
+                        .mapToObj(index -> PartitionNames.of(deployment, index))
+                        .toList();
+    }
+
+    Set<String> connectors() {
+        return connectors.keySet();
     }
 
     List<Member> members() {
@@ -84,14 +176,15 @@ final class ClientPlan {
                 member.entryIndex(),
                 (_, last) ->
                         last != null && last.number() == draw ? last : new Draw(draw, shares(member.entry(), draw)));
-        return rateOfEach(member.entry(), member.port(), drawn.shares());
+        return rateOfEach(member.entry(), member.port().whole(), drawn.shares())
+                * member.slice().share();
     }
 
     private double rateOfEach(Entry entry, Port port, Map<Port, Double> shares) {
         return rate * entry.share() * shares.getOrDefault(port, 0.0) / entry.clients();
     }
 
-    /** The clients of one process. Processes get whole connectors, of about equal load, if there are enough. */
+    /** The clients of one process. Processes get whole connectors or partitions, of about equal load, if there are enough. */
     List<Member> part(@Nullable String site, int part, int parts) {
         if (site != null) {
             requireSite(site, "--site");

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.bench.Workload.Deployment;
 import dev.tidelock.client.AdminClient;
 import dev.tidelock.client.TidelockException;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Json;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,10 +98,17 @@ final class Cluster {
     }
 
     /** Never replaces a different connector of the same name, which may hold somebody's items. Returns whether it is new. */
-    boolean deploy(Deployment deployment) {
-        JsonNode reply;
+    boolean deploy(Deployment deployment, int partitions) {
         try {
-            reply = deployUntilSure(deployment);
+            JsonNode reply = deployUntilSure(request(deployment, partitions));
+            if (!reply.path("changed").asBoolean() || reply.path("applied").asBoolean()) {
+                return reply.path("changed").asBoolean();
+            }
+            if (!repartition(deployment, partitions)) {
+                throw new WorkloadException(deployment.place() + ": a different connector is deployed as "
+                        + deployment.name() + "; undeploy it first");
+            }
+            return false;
         } catch (TidelockException e) {
             throw switch (e.code()) {
                 case BAD_REQUEST, CONFLICT ->
@@ -109,17 +117,47 @@ final class Cluster {
                 default -> e;
             };
         }
-        if (reply.path("changed").asBoolean() && !reply.path("applied").asBoolean()) {
-            throw new WorkloadException(deployment.place() + ": a different connector is deployed as "
-                    + deployment.name() + "; undeploy it first");
+    }
+
+    /**
+     * Changes the count if nothing else differs, as after a run at another rate or seed. The cluster refuses that while any item is held.
+     * Returns whether the connector is now as wanted.
+     */
+    private boolean repartition(Deployment deployment, int partitions) {
+        int present = partitions == 0
+                ? 0
+                : call("status", Map.of("match", PartitionNames.of(deployment.name(), 0)))
+                        .at("/connectors/0/partition/count")
+                        .asInt();
+        if (present == 0) {
+            return false;
         }
-        return reply.path("changed").asBoolean();
+        Map<String, Object> request = request(deployment, partitions);
+        if (!deployUntilSure(request(deployment, present)).path("changed").asBoolean()) {
+            request.put("confirm", true);
+        }
+        // Another process of the run may have done it meanwhile.
+        return deployUntilSure(request).path("applied").asBoolean();
+    }
+
+    private static Map<String, Object> request(Deployment deployment, int partitions) {
+        Map<String, Object> request = new HashMap<>(Map.of(
+                "name", deployment.name(), "connector", deployment.connector(), "placement", deployment.placement()));
+        Workload.Division division = deployment.division();
+        if (division != null) {
+            request.put(
+                    "partitions",
+                    Json.MAPPER
+                            .createObjectNode()
+                            .put("count", partitions)
+                            .put("key", division.key())
+                            .put("independent", division.independent()));
+        }
+        return request;
     }
 
     /** The run's other processes deploy the same, and one of their calls may overtake this one and so hide its outcome. */
-    private JsonNode deployUntilSure(Deployment deployment) {
-        Map<String, Object> request = Map.of(
-                "name", deployment.name(), "connector", deployment.connector(), "placement", deployment.placement());
+    private JsonNode deployUntilSure(Map<String, Object> request) {
         try {
             return call("deploy", request);
         } catch (TidelockException e) {

@@ -37,7 +37,7 @@ record Drain(
     }
 
     End await() throws InterruptedException {
-        Set<String> connectors = results.workload.deployments().keySet();
+        Set<String> connectors = results.clientPlan.connectors();
         long newsNanos = timeline.stopAt;
         long outageNanos = Long.MIN_VALUE;
         long outstanding = -1;

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Makes an entry's items: {@code {"id":"…", FIELDS, "pad":"…"}}, with a blank where {@link ItemId} goes. */
 final class ItemShape {
     static final Set<String> OWN_FIELDS = Set.of("id", "pad");
+    static final String KEY = "key";
     static final int MAX_COMBINATIONS = 1 << 14;
     static final String OPENING = "{\"id\":\"";
 
@@ -28,17 +30,15 @@ final class ItemShape {
 
     private static final int KEY_END = OPENING.length() + ItemId.LENGTH + "\",".length() + BLANK_KEY.indexOf(',');
 
-    /** How many values the field {@code key} takes in turn, or 0 if items have none. */
-    final int keys;
+    /** Null if items have no field {@code key}. */
+    final @Nullable Keys keys;
 
-    private final int firstKey;
     private final int[] sizes;
     private final List<Value> combinations = new ArrayList<>();
     /** For each combination, everything before the padding. */
     private final byte[][] heads;
 
-    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields, int keys, int firstKey) {
-        this.firstKey = firstKey;
+    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields, @Nullable Keys keys) {
         this.keys = keys;
         this.sizes = sizes.stream().mapToInt(Integer::intValue).toArray();
         heads = new byte[fields.values().stream().mapToInt(List::size).reduce(1, (a, b) -> a * b)][];
@@ -53,8 +53,8 @@ final class ItemShape {
             }
             String text = drawn.toString();
             combinations.add(Value.json(text));
-            String members =
-                    (keys > 0 ? BLANK_KEY : "") + (drawn.isEmpty() ? "" : text.substring(1, text.length() - 1) + ",");
+            String members = (keys != null ? BLANK_KEY : "")
+                    + (drawn.isEmpty() ? "" : text.substring(1, text.length() - 1) + ",");
             heads[combination] = (OPENING + "0".repeat(ItemId.LENGTH) + "\"," + members + "\"pad\":\"").getBytes(UTF_8);
         }
     }
@@ -83,10 +83,9 @@ final class ItemShape {
         return item;
     }
 
-    /** Gives the item of that number its key. */
-    void setKey(byte[] item, long number) {
+    static void setKey(byte[] item, int key) {
         int at = KEY_END;
-        for (long rest = (firstKey + number) % keys; rest > 0; rest /= 10) {
+        for (int rest = key; rest > 0; rest /= 10) {
             item[--at] = (byte) ('0' + rest % 10);
         }
     }

@@ -66,7 +66,7 @@ final class Reader {
                 .reader(member.port().name(), this::decodeAndTime);
         entry = member.entry();
         timeline = stage.timeline();
-        log = stage.log("take", port);
+        log = stage.log("take", member.port(), port);
         steps = stage.results().steps(member.entryIndex());
         takeCount = stage.progress().newTakeCount();
         takeWindow = TakeWindow.of(entry);
@@ -102,7 +102,7 @@ final class Reader {
 
     /** Call after the session has closed. */
     void report() {
-        tally.completionsByPort.put(port.port(), tally.takes);
+        tally.completionsByPort.put(member.port().toString(), tally.takes);
         stage.results().add(member, tally);
     }
 

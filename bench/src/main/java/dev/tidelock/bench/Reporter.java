@@ -64,6 +64,7 @@ final class Reporter {
             long count = load.get(i).ports().stream()
                     .map(Port::connector)
                     .distinct()
+                    .flatMap(name -> results.clientPlan.connectorsOf(name).stream())
                     .mapToLong(name -> byConnector.getOrDefault(name, 0L))
                     .sum();
             ((ObjectNode) report.path("entries").path(i)).put("violations", count);

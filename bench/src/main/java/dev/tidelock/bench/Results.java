@@ -109,19 +109,13 @@ final class Results implements AutoCloseable {
     LiveChecker checker(String connector) {
         return checkers.computeIfAbsent(
                 connector,
-                name -> new LiveChecker(
-                        name,
-                        Objects.requireNonNull(workload.deployments().get(name)).connector(),
-                        partial));
+                name -> new LiveChecker(name, workload.deployment(name).connector(), partial));
     }
 
     KeyedChecker keyedChecker(String connector) {
         return keyedCheckers.computeIfAbsent(
                 connector,
-                name -> new KeyedChecker(
-                        name,
-                        Objects.requireNonNull(workload.deployments().get(name)).connector(),
-                        clockError));
+                name -> new KeyedChecker(name, workload.deployment(name).connector(), clockError));
     }
 
     /** Of one connector alone. */

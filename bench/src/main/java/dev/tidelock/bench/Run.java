@@ -66,12 +66,12 @@ final class Run {
 
         options.say("deploying " + workload.deployments().size() + " connectors");
         inParallel(workload.deployments().values(), DEPLOYS_AT_ONCE, deployment -> {
-            if (cluster.deploy(deployment)) {
-                results.transcript.noteNew(deployment.name());
+            if (cluster.deploy(deployment, results.clientPlan.partitionCount(deployment.name()))) {
+                results.clientPlan.connectorsOf(deployment.name()).forEach(results.transcript::noteNew);
             }
         });
         Cluster.Status status = cluster.status();
-        Set<String> connectors = workload.deployments().keySet();
+        Set<String> connectors = results.clientPlan.connectors();
         results.transcript.noteFillsAtStart(status.fills(connectors));
         try {
             options.say("opening " + members.size() + " clients");
@@ -137,7 +137,11 @@ final class Run {
                             options.cluster.addresses().stream())
                     .distinct()
                     .toList();
-            actors.add(new Actor(member, runName, patient.withAddresses(addresses)));
+            Workload.Deployment deployment = workload.deployment(member.port().connector());
+            boolean byName =
+                    deployment.division() != null && deployment.division().key() == null;
+            int partitionsByName = byName ? results.clientPlan.partitionCount(deployment.name()) : 0;
+            actors.add(new Actor(member, runName, partitionsByName, patient.withAddresses(addresses)));
             results.checker(member.port().connector());
         }
         inParallel(actors, OPENS_AT_ONCE, Actor::open);

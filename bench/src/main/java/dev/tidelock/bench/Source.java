@@ -1,10 +1,12 @@
 package dev.tidelock.bench;
 
+import com.google.common.primitives.Ints;
 import dev.tidelock.bench.ClientPlan.Member;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a writer puts new items: at Poisson times, or whenever fewer than its window are outstanding. Runs on
@@ -23,6 +25,8 @@ final class Source {
     private final ScheduledExecutorService thread;
     private final Burst burst;
     private final ItemShape shape;
+    private final int[] combinations;
+    private final @Nullable Keys keys;
     private final SplittableRandom arrivals;
     private final SplittableRandom fields;
     private final SplittableRandom padding = new SplittableRandom();
@@ -49,9 +53,13 @@ final class Source {
         timeline = stage.timeline();
         burst = member.entry().burst();
         shape = member.entry().shape();
-        itemNumber = member.number() % member.entry().clients();
+        combinations = Ints.toArray(member.slice().combinations());
+        keys = member.slice().keys();
+        itemNumber = member.client();
         // The clients that put the same keys at a connector's ports draw the same times.
-        long stream = shape.keys > 0 ? Objects.hash(member.port().connector(), itemNumber) : member.number();
+        long stream = keys != null && !keys.areDrawn()
+                ? Objects.hash(member.port().connector(), itemNumber)
+                : member.number();
         arrivals = new SplittableRandom(stage.seed() * 1_000_003 + stream).split();
         fields = arrivals.split();
         kinds = new int[shape.combinations()];
@@ -129,14 +137,14 @@ final class Source {
     }
 
     private void put(long due, long nowNanos) {
-        int combination = kinds.length == 1 ? 0 : fields.nextInt(kinds.length);
+        int combination = combinations[combinations.length == 1 ? 0 : fields.nextInt(combinations.length)];
         if (kinds[combination] < 0) {
             kinds[combination] = writer.kind(shape.fields(combination));
         }
         outstanding++;
         byte[] item = shape.make(combination, padding);
-        if (shape.keys > 0) {
-            shape.setKey(item, itemNumber);
+        if (keys != null) {
+            ItemShape.setKey(item, keys.next(itemNumber, fields));
             itemNumber += member.entry().clients();
         }
         writer.put(item, ItemShape.OPENING.length(), kinds[combination], due, nowNanos, onSettled);

@@ -23,13 +23,13 @@ record Stage(
         @Nullable History history,
         long timerGridNanos) {
 
-    History.@Nullable Log log(String operation, PortSession session) {
+    History.@Nullable Log log(String operation, Workload.Port port, PortSession session) {
         List<History> histories = Stream.concat(
-                        Stream.ofNullable(history), results.transcript.historyFor(session.port()).stream())
+                        Stream.ofNullable(history), results.transcript.historyFor(port.toString()).stream())
                 .toList();
         return histories.isEmpty()
                 ? null
-                : new History.Log(histories, operation, session.port(), session.client(), timeline);
+                : new History.Log(histories, operation, port.toString(), session.client(), timeline);
     }
 
     void at(long nanos, ScheduledExecutorService thread, Runnable task) {

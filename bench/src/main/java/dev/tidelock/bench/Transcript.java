@@ -1,9 +1,13 @@
 package dev.tidelock.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.tidelock.bench.Workload.Deployment;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
@@ -71,8 +75,10 @@ final class Transcript implements AutoCloseable {
 
     /** What an earlier run left in a cell cannot be seen from here. */
     void noteFillsAtStart(Map<String, Map<String, Long>> fills) {
-        connectors.forEach((name, connector) -> {
-            if (fills.getOrDefault(name, Map.of()).isEmpty()
+        fills.forEach((name, buffers) -> {
+            Connector connector = connectors.get(PartitionNames.wholeOf(name));
+            if (connector != null
+                    && buffers.isEmpty()
                     && !has(
                             connector,
                             kind -> kind instanceof Primitive.Rules rules
@@ -84,7 +90,7 @@ final class Transcript implements AutoCloseable {
 
     /** Where the clients of a port, written {@code CONNECTOR/PORT}, are to record their operations. */
     Optional<History> historyFor(String port) {
-        if (!connectors.containsKey(connectorOf(port))) {
+        if (!connectors.containsKey(PartitionNames.wholeOf(connectorOf(port)))) {
             return Optional.empty();
         }
         clocks.put(connectorOf(port), "own");
@@ -121,8 +127,9 @@ final class Transcript implements AutoCloseable {
     Map<String, Findings> check(Predicate<String> wanted) {
         finishOwn();
         Map<String, Findings> findings = new TreeMap<>();
-        Map<String, Connector> searched =
-                new TreeMap<>(Maps.filterKeys(connectors, name -> clocks.containsKey(name) && wanted.test(name)));
+        Map<String, Connector> searched = new TreeMap<>(Maps.toMap(
+                Sets.filter(clocks.keySet(), wanted::test),
+                name -> requireNonNull(connectors.get(PartitionNames.wholeOf(name)))));
         for (String name : List.copyOf(searched.keySet())) {
             if (!startedEmpty.contains(name)) {
                 searched.remove(name);

@@ -1,11 +1,14 @@
 package dev.tidelock.bench;
 
+import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,33 @@ record Workload(
         List<Entry> load,
         @Nullable Double rate) {
 
+    /** Takes a partition's name too. */
+    Deployment deployment(String connector) {
+        return Objects.requireNonNull(deployments.get(PartitionNames.wholeOf(connector)));
+    }
+
     /** {@code place} is the {@code file:line} that asked for it. */
-    record Deployment(String name, Connector connector, List<PlacementRule> placement, String place) {}
+    record Deployment(
+            String name,
+            Connector connector,
+            List<PlacementRule> placement,
+            @Nullable Division division,
+            String place) {}
+
+    /**
+     * The partitions that a connector is to have.
+     *
+     * @param count 0 if it gets one for {@code every} so many puts a second
+     * @param key null for the writer's name
+     */
+    record Division(int count, double every, @Nullable String key, boolean independent) {
+        int countAt(double putsPerSecond) {
+            // A sum of shares may lie a hair above the round figure that it stands for.
+            return count > 0
+                    ? count
+                    : Math.clamp((long) Math.ceil(putsPerSecond / every - 1e-9), 1, Routing.MAX_PARTITIONS);
+        }
+    }
 
     enum Role {
         PUT,
@@ -39,6 +67,19 @@ record Workload(
     }
 
     record Port(String connector, String name) {
+        Port in(int partition) {
+            return new Port(PartitionNames.of(connector, partition), name);
+        }
+
+        Port whole() {
+            return new Port(PartitionNames.wholeOf(connector), name);
+        }
+
+        /** Or {@link PartitionNames#NONE}. */
+        int partition() {
+            return PartitionNames.indexOf(connector);
+        }
+
         @Override
         public String toString() {
             return connector + "/" + name;

@@ -2,11 +2,14 @@ package dev.tidelock.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.bench.Workload.Deployment;
+import dev.tidelock.bench.Workload.Division;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.SessionOptions;
+import dev.tidelock.keys.KeyPath;
+import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
@@ -20,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,14 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** Reads a workload file. Every fault is a {@link WorkloadException} that names the file and the line. */
 final class WorkloadFile {
     private static final int MAX_COPIES = 10_000;
-    private static final int MAX_CLIENTS = 100_000;
+    static final int MAX_CLIENTS = 100_000;
     private static final int MAX_RATE = 1_000_000_000;
     private static final int MAX_MILLIS = 86_400_000;
     private static final int DEFAULT_CONCURRENCY = 1024;
     private static final int DEFAULT_BYTES = 128;
     private static final List<String> COMMON_KEYS = List.of("clients", "window", "site", "timeoutMs", "burst");
     private static final Map<Role, List<String>> OWN_KEYS = Map.of(
-            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields", "keys", "firstKey"),
+            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields", "keys", "firstKey", "keyZipf"),
             Role.TAKE, List.of("take", "rate"),
             Role.RELAY, List.of("relay", "to", "rate"),
             Role.WORK, List.of("work", "to", "rate", "fails", "abandons"));
@@ -61,7 +65,16 @@ final class WorkloadFile {
     }
 
     private void deployment(Yaml yaml) {
-        Map<String, Yaml> keys = yaml.mapping(List.of("name", "connector", "copies", "params", "placement"));
+        Map<String, Yaml> keys = yaml.mapping(List.of(
+                "name",
+                "connector",
+                "copies",
+                "params",
+                "placement",
+                "partitions",
+                "partitionEvery",
+                "key",
+                "independent"));
         String name = yaml.required("name").text();
         Map<String, String> params = new LinkedHashMap<>();
         optional(keys, "params", Yaml::mapping, Map.<String, Yaml>of())
@@ -70,13 +83,36 @@ final class WorkloadFile {
         List<PlacementRule> placement = optional(keys, "placement", Yaml::list, List.<Yaml>of()).stream()
                 .map(WorkloadFile::rule)
                 .toList();
+        Division division = division(yaml, keys);
         int copies = optional(keys, "copies", value -> value.integer(1, MAX_COPIES), 0);
         for (int copy = Math.min(1, copies); copy <= copies; copy++) {
             String copyName = copy == 0 ? name : name + "-" + copy;
-            if (deployments.put(copyName, new Deployment(copyName, connector, placement, yaml.place())) != null) {
+            if (deployments.put(copyName, new Deployment(copyName, connector, placement, division, yaml.place()))
+                    != null) {
                 throw yaml.fault("the name '" + copyName + "' is deployed twice");
             }
         }
+    }
+
+    private static @Nullable Division division(Yaml yaml, Map<String, Yaml> keys) {
+        int count = optional(keys, "partitions", value -> value.integer(1, Routing.MAX_PARTITIONS), 0);
+        double every = optional(keys, "partitionEvery", WorkloadFile::positive, 0.0);
+        if (count > 0 && every > 0) {
+            throw yaml.fault("give either 'partitions' or 'partitionEvery'");
+        }
+        if (count == 0 && every == 0) {
+            if (keys.containsKey("key") || keys.containsKey("independent")) {
+                throw yaml.fault("'key' and 'independent' go with 'partitions' or 'partitionEvery'");
+            }
+            return null;
+        }
+        String key = text(keys, "key");
+        try {
+            var _ = key == null ? null : KeyPath.of(key);
+        } catch (IllegalArgumentException e) {
+            throw yaml.required("key").fault(String.valueOf(e.getMessage()));
+        }
+        return new Division(count, every, key, optional(keys, "independent", Yaml::flag, false));
     }
 
     private static Connector compile(Yaml path, Map<String, String> params) {
@@ -122,6 +158,10 @@ final class WorkloadFile {
         if (clientCount > MAX_CLIENTS) {
             throw yaml.fault("a workload may have at most " + MAX_CLIENTS + " clients");
         }
+        ItemShape shape = shape(keys);
+        if (role == Role.PUT) {
+            requireKeys(yaml, ports, shape);
+        }
         Yaml timeout = keys.get("timeoutMs");
         return new Entry(
                 role,
@@ -136,13 +176,25 @@ final class WorkloadFile {
                         role == Role.WORK ? DEFAULT_CONCURRENCY : 0),
                 optional(keys, "zipf", value -> value.number(0, 100), 0.0),
                 optional(keys, "rate", WorkloadFile::positive, 0.0),
-                shape(keys),
+                shape,
                 role.answers() ? relayTarget(yaml.required("to"), ports) : "",
                 role == Role.WORK ? new Handler(share(keys, "fails"), share(keys, "abandons")) : null,
                 optional(keys, "burst", WorkloadFile::burst, Burst.ALWAYS),
                 text(keys, "site"),
                 timeout == null ? null : Duration.ofMillis(timeout.integer(0, MAX_MILLIS)),
                 yaml.place());
+    }
+
+    private void requireKeys(Yaml yaml, List<Port> ports, ItemShape shape) {
+        for (Port port : ports) {
+            Division division =
+                    Objects.requireNonNull(deployments.get(port.connector())).division();
+            if (division != null && division.key() != null && !Slice.canDivide(shape, division.key())) {
+                throw yaml.fault(port.connector() + " is partitioned by '" + division.key()
+                        + "', so these items need a string or a number there: their 'id', one of their 'fields', or"
+                        + " the 'key' of up to " + Keys.MAX_LISTED + " 'keys'");
+            }
+        }
     }
 
     /** A wildcard that also covers ports of the other direction leaves those out. */
@@ -209,11 +261,21 @@ final class WorkloadFile {
                 throw choices.fault("the fields may have at most " + ItemShape.MAX_COMBINATIONS + " combinations");
             }
         }
-        return new ItemShape(
-                sizes,
-                fields,
-                optional(keys, "keys", value -> value.integer(1, Integer.MAX_VALUE), 0),
-                optional(keys, "firstKey", value -> value.integer(0, Integer.MAX_VALUE), 0));
+        return new ItemShape(sizes, fields, itemKeys(keys));
+    }
+
+    private static @Nullable Keys itemKeys(Map<String, Yaml> keys) {
+        Yaml count = keys.get("keys");
+        Yaml zipf = keys.get("keyZipf");
+        if (count == null && zipf != null) {
+            throw zipf.fault("'keyZipf' skews the 'keys', so say how many there are");
+        }
+        return count == null
+                ? null
+                : new Keys(
+                        count.integer(1, zipf == null ? Integer.MAX_VALUE : Keys.MAX_LISTED),
+                        optional(keys, "firstKey", value -> value.integer(0, Integer.MAX_VALUE), 0),
+                        zipf == null ? null : zipf.number(0, 100));
     }
 
     private static Burst burst(Yaml yaml) {

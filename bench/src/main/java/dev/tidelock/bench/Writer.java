@@ -7,6 +7,7 @@ import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.TidelockException;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
@@ -24,6 +25,9 @@ final class Writer {
     private final StepCounter steps;
     private final Tally tally = new Tally();
     private final ItemId id = new ItemId();
+    /** The partition to which its ids must lead, if those are the keys. */
+    private final int partitionOfIds;
+
     private long acknowledgedAtStop;
     private boolean closing;
 
@@ -36,8 +40,13 @@ final class Writer {
                 .keyedChecker(member.port().connector())
                 .writer(member.putPort().name());
         timeline = stage.timeline();
-        log = stage.log("put", port);
+        log = stage.log("put", member.putPort(), port);
         steps = stage.results().steps(member.entryIndex());
+        Workload.Division division =
+                stage.results().workload.deployment(member.port().connector()).division();
+        partitionOfIds = division != null && Slice.ID.equals(division.key())
+                ? member.port().partition()
+                : PartitionNames.NONE;
         id.run = stage.run();
         id.writer = member.number();
     }
@@ -64,6 +73,13 @@ final class Writer {
         id.dueMicros = dueNanos / 1_000;
         id.stamp(item, idAt);
         Payload value = new Payload(UnsafeByteOperations.unsafeWrap(item), false);
+        while (partitionOfIds != PartitionNames.NONE
+                && idAt == ItemShape.OPENING.length()
+                && port.partitionOf(value) != partitionOfIds) {
+            // It is the only part of an id that can bear a small error.
+            id.dueMicros++;
+            id.stamp(item, idAt);
+        }
         Put put = new Put(id.checkedId, id.index++, log == null ? null : value, dueNanos, nowNanos, onSettled);
         if (member.putsPerSecond() > 0 && timeline.isMeasured(dueNanos)) {
             tally.openLoopDue++;
@@ -87,7 +103,7 @@ final class Writer {
     /** Call after the session has closed. */
     void report() {
         tally.worstClientP99 = tally.putWaits.getValueAtPercentile(99);
-        tally.completionsByPort.put(port.port(), tally.puts);
+        tally.completionsByPort.put(member.putPort().toString(), tally.puts);
         if (member.putsPerSecond() == 0 && member.entry().role() == Workload.Role.PUT) {
             tally.fewest = tally.puts;
             tally.most = tally.puts;

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.fake.FakeCluster;
+import dev.tidelock.client.proto.Partitioning;
 import dev.tidelock.model.Json;
 import dev.tidelock.verify.HistoryChecker;
 import java.io.IOException;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class BenchTest {
@@ -72,9 +76,45 @@ class BenchTest {
                 .toIterable()
                 .containsExactlyInAnyOrder(
                         "op", "port", "client", "seq", "value", "sentNs", "answeredNs", "outcome", "step");
-        HistoryChecker checker = new HistoryChecker(Bench.connectors(workload));
+        HistoryChecker checker = Bench.checker(workload);
         checker.read(history);
         assertThat(checker.check().violations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"key", "id", "teu"})
+    void drivesAndChecksEachPartition(String field) throws IOException {
+        Partitioning.Builder two = Partitioning.newBuilder()
+                .setCount(2)
+                .setEpoch(1)
+                .setBy(Partitioning.By.FIELD)
+                .setField(field);
+        cluster.divide("c/out", two.build());
+        cluster.divide("c/in", two.setIsPutPort(true).build());
+        cluster.buffer("c@0/in", "c@0/out", Deque::add);
+        AtomicInteger count = new AtomicInteger();
+        AtomicReference<ByteString> held = new AtomicReference<>();
+        cluster.buffer("c@1/in", "c@1/out", (items, item) -> {
+            switch (count.incrementAndGet()) {
+                case 10 -> held.set(item);
+                case 11 -> items.addAll(List.of(item, Objects.requireNonNull(held.get())));
+                default -> items.add(item);
+            }
+        });
+        Path history = folder.resolve("history.jsonl");
+        Path workload =
+                workload(QUEUE, "{put: c/in, share: 1, keys: 9, keyZipf: 1, fields: {teu: [1, 2, 3, 4, 5]}}", TAKE_ALL);
+        Files.writeString(
+                workload, Files.readString(workload).replace("c.treo", "c.treo, partitions: 2, key: " + field));
+
+        Report report = Bench.run(options(workload).history(history));
+
+        assertFinds("REORDERED", report);
+        assertThat(report.fields().path("offeredPerSecond").asDouble()).isEqualTo(500);
+        HistoryChecker checker = Bench.checker(workload);
+        checker.read(history);
+        assertThat(Maps.filterValues(checker.checkEach(), found -> !found.clean()))
+                .containsOnlyKeys("c@1");
     }
 
     @Test
@@ -148,7 +188,7 @@ class BenchTest {
         assertThat(report.held()).isFalse();
         assertThat(report.fields().path("drained").asBoolean(true)).isFalse();
         assertThat(report.fields().path("undecided").toString()).containsPattern("c/out has yet to get \\d+ ");
-        HistoryChecker checker = new HistoryChecker(Bench.connectors(workload));
+        HistoryChecker checker = Bench.checker(workload);
         checker.read(history);
         assertThat(checker.check().violations()).isEmpty();
     }

@@ -22,7 +22,7 @@ class MeasuresTest {
     @ValueSource(ints = {100, 101, 512})
     void anItemIsJsonOfItsSizeAndAChangeToAnyByteShows(int size) throws IOException {
         ItemShape shape =
-                new ItemShape(List.of(size), Map.of("teu", List.of(IntNode.valueOf(1), IntNode.valueOf(2))), 0, 0);
+                new ItemShape(List.of(size), Map.of("teu", List.of(IntNode.valueOf(1), IntNode.valueOf(2))), null);
         byte[] item = shape.make(1, new SplittableRandom(size));
         ItemId id = new ItemId();
         id.checkedId = Long.MAX_VALUE;

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidelock.bench.ClientPlan.Member;
+import dev.tidelock.keys.KeyHash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +119,55 @@ class WorkloadFileTest {
         assertThat(driven.stream().map(Member::number).sorted())
                 .isEqualTo(clientPlan.members().stream().map(Member::number).toList());
         assertThatThrownBy(() -> clientPlan.part("d", 1, 1)).hasMessageContaining("no site 'd'");
+    }
+
+    @Test
+    void hotConnectorsGetPartitionsThatProcessesShare() {
+        ClientPlan plan =
+                new ClientPlan(WorkloadFile.read(QUAYMARK.resolveSibling("keyed.yaml")), 2_000_000, 1, SITES, 1);
+        Map<String, Double> offered = plan.members().stream()
+                .collect(Collectors.toMap(member -> member.port().connector(), Member::putsPerSecond, Double::sum));
+        String hot = hottest(new ClientPlan(WorkloadFile.read(QUAYMARK), 2_000_000, 1, SITES, 1).members())
+                .port()
+                .connector();
+
+        assertThat(offered.values().stream().mapToDouble(rate -> rate).sum()).isCloseTo(2_000_000, within(1.0));
+        assertThat(plan.partitionCount(hot)).isEqualTo(7);
+        assertThat(plan.connectorsOf(hot))
+                .allSatisfy(name -> assertThat(offered.get(name)).isBetween(22_000.0, 28_000.0));
+        assertThat(IntStream.rangeClosed(1, 60)
+                        .map(part -> (int) plan.part(null, part, 60).stream()
+                                .filter(member -> member.writes()
+                                        && member.port().whole().connector().equals(hot))
+                                .count())
+                        .max())
+                .hasValue(1);
+    }
+
+    @Test
+    void thePartitionsKeysTogetherHaveTheSkew() {
+        Keys all = new Keys(50, 0, 1.0);
+        double[] drawn = new double[50];
+        SplittableRandom random = new SplittableRandom(1);
+        for (int partition = 0; partition < 4; partition++) {
+            Keys own = all.of(partition, 4);
+            for (int item = 0; item < 100_000; item++) {
+                int key = own.next(item, random);
+                assertThat(KeyHash.partition(KeyHash.of(key), 4)).isEqualTo(partition);
+                drawn[key] += own.share;
+            }
+        }
+
+        assertThat(drawn[0] / drawn[1]).isCloseTo(2, within(0.1));
+        assertThat(drawn[0] / drawn[9]).isCloseTo(10, within(0.5));
+    }
+
+    @Test
+    void itemsNeedTheirConnectorsKey() throws IOException {
+        Path file = write(
+                "{deploy: [{name: c, connector: c.treo, partitions: 2, key: teu}], load: [{put: c/in, window: 1}]}");
+
+        assertThatThrownBy(() -> WorkloadFile.read(file)).hasMessageContaining("c is partitioned by 'teu'");
     }
 
     private static Member hottest(List<Member> members) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param step the id that a completed operation reported
  * @param confirms whether it is a take that confirms its retries
  * @param savedNs when its client had a receipt that held until the operation was settled, or else {@link #NEVER}
+ * @param epoch tells apart the counts and keys that its connector's partitions have had. 0 if those never changed.
  */
 public record Call(
         Operation op,
@@ -25,7 +26,8 @@ public record Call(
         Outcome outcome,
         @Nullable String step,
         boolean confirms,
-        long savedNs) {
+        long savedNs,
+        long epoch) {
     public static final long NEVER = Long.MAX_VALUE;
 
     public Call(
@@ -38,14 +40,18 @@ public record Call(
             long answeredNs,
             Outcome outcome,
             @Nullable String step) {
-        this(op, port, client, seq, value, sentNs, answeredNs, outcome, step, false, NEVER);
+        this(op, port, client, seq, value, sentNs, answeredNs, outcome, step, false, NEVER, 0);
     }
 
     public Call confirming() {
-        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, true, savedNs);
+        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, true, savedNs, epoch);
     }
 
     public Call savedAt(long nanos) {
-        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, confirms, nanos);
+        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, confirms, nanos, epoch);
+    }
+
+    public Call inEpoch(long number) {
+        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, confirms, savedNs, number);
     }
 }

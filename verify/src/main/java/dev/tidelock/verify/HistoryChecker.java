@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks complete records of what clients sent and got against the promises. Add every call, in any order and with all
@@ -57,6 +59,7 @@ public final class HistoryChecker {
     private final SetMultimap<String, Reader> readersByConnector = HashMultimap.create();
     private final Set<Reader> drainedReaders = new HashSet<>();
     private final Map<String, Recording> recordings = new TreeMap<>();
+    private final Map<String, KeyHomes> partitioned = new TreeMap<>();
     private final Map<String, Firing> firings = new HashMap<>();
     private long arrivalBoundNs = DEFAULT_ARRIVAL_BOUND.toNanos();
     private boolean fresh;
@@ -77,6 +80,18 @@ public final class HistoryChecker {
     public HistoryChecker arrivalBound(Duration bound) {
         checkArgument(!bound.isNegative(), "the arrival bound must not be negative");
         arrivalBoundNs = bound.toNanos();
+        return this;
+    }
+
+    /**
+     * States that a connector has partitions. Each is checked as a connector of its own, named {@code NAME@INDEX}.
+     *
+     * @param field null if the writer's name is the key
+     * @param count 0 if it is not known
+     */
+    @CanIgnoreReturnValue
+    public HistoryChecker partitioned(String name, @Nullable String field, int count) {
+        partitioned.put(name, new KeyHomes(connector(name), field, count));
         return this;
     }
 
@@ -140,6 +155,10 @@ public final class HistoryChecker {
                 op,
                 call,
                 completed ? firings.computeIfAbsent(call.step(), id -> new Firing(id, firings.size())) : null);
+        KeyHomes homes = partitioned.isEmpty() ? null : partitioned.get(PartitionNames.wholeOf(name));
+        if (homes != null && completed && call.op() == Operation.PUT && call.value() != null) {
+            homes.completed(call, call.value(), PartitionNames.indexOf(name), call.epoch());
+        }
         if (call.op() == Operation.TAKE) {
             readersByConnector.put(name, Reader.of(call));
         }
@@ -154,11 +173,19 @@ public final class HistoryChecker {
 
     private Recording recording(String name) {
         checkState(!checked, "the history has been checked");
+        return recordings.computeIfAbsent(name, _ -> {
+            checkArgument(!partitioned.containsKey(name), "%s has partitions, so say which: %s@INDEX", name, name);
+            String whole = PartitionNames.wholeOf(name);
+            return new Recording(name, connector(partitioned.containsKey(whole) ? whole : name));
+        });
+    }
+
+    private Connector connector(String name) {
         Connector connector = connectors.get(name);
         if (connector == null) {
             throw new IllegalArgumentException("the workload has no connector " + name);
         }
-        return recordings.computeIfAbsent(name, _ -> new Recording(name, connector));
+        return connector;
     }
 
     /** Searches for an order of allowed steps that explains the calls. */
@@ -176,6 +203,8 @@ public final class HistoryChecker {
             Map<String, CompletableFuture<Findings>> results = new TreeMap<>();
             recordings.forEach((name, recording) ->
                     results.put(name, CompletableFuture.supplyAsync(() -> check(recording), pool)));
+            partitioned.forEach(
+                    (name, homes) -> results.put(name, CompletableFuture.completedFuture(homes.report.findings())));
             return ImmutableMap.copyOf(Maps.transformValues(results, CompletableFuture::join));
         }
     }

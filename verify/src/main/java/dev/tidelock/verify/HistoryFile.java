@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
@@ -103,7 +105,7 @@ final class HistoryFile {
                 answered || (!line.hasNonNull("outcome") && line.path("stay").booleanValue());
         return new Call(
                 word(line, "op", Operation.values()),
-                text(line, "port"),
+                port(line),
                 text(line, "client"),
                 integer(line, "seq"),
                 value == null ? null : value(value, line.path("opaque").asBoolean()),
@@ -112,7 +114,19 @@ final class HistoryFile {
                 outcome,
                 line.hasNonNull("step") ? line.get("step").asText() : null,
                 line.path("confirm").booleanValue(),
-                keepsReceipt && line.hasNonNull("savedNs") ? integer(line, "savedNs") : Call.NEVER);
+                keepsReceipt && line.hasNonNull("savedNs") ? integer(line, "savedNs") : Call.NEVER,
+                line.hasNonNull("epoch") ? integer(line, "epoch") : 0);
+    }
+
+    /** A partition is named in the port, or beside it. */
+    private static String port(JsonNode line) {
+        String port = text(line, "port");
+        if (!line.hasNonNull("partition") || PartitionNames.indexOf(port) != PartitionNames.NONE) {
+            return port;
+        }
+        long partition = integer(line, "partition");
+        checkArgument(partition >= 0 && partition < Routing.MAX_PARTITIONS, "there is no partition %s", partition);
+        return PartitionNames.of(port, (int) partition);
     }
 
     private static Value value(ByteString json, boolean opaque) {

@@ -29,6 +29,8 @@ public record Violation(Kind kind, long count, String text) {
         ANSWERS_DIFFER,
         /** More items were under way than the buffers hold. */
         OVERFULL,
+        /** A put completed at a partition that is not its key's. */
+        MISROUTED,
         /** No order of steps that the semantics allows explains the records. */
         NOT_ALLOWED
     }

@@ -61,7 +61,8 @@ class KeyedHistoriesTest {
                         Outcome.COMPLETED,
                         "" + nowNs,
                         parts[0].endsWith("!"),
-                        Call.NEVER));
+                        Call.NEVER,
+                        0));
             }
         }
         return checker.check();

@@ -12,7 +12,6 @@ import dev.tidelock.cli.local.LocalCluster;
 import dev.tidelock.cli.local.TemporaryCluster;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.verify.Findings;
-import dev.tidelock.verify.HistoryChecker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,8 +77,7 @@ final class DemoCommand implements Callable<Integer> {
         String killed = crash.get().id();
 
         Output.note("4. Checking every answer that the clients recorded against the promises.");
-        Findings findings =
-                VerifyCommand.check(new HistoryChecker(Bench.connectors(workload)).fresh(true), List.of(history));
+        Findings findings = VerifyCommand.check(Bench.checker(workload).fresh(true), List.of(history));
         Result result = new Result(
                 killed, Math.max(report.violations(), findings.count()), findings.undecided(), report.fields());
         boolean kept = result.violations() == 0

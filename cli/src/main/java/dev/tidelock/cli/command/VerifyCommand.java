@@ -56,10 +56,8 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        HistoryChecker checker = new HistoryChecker(Bench.connectors(workload))
-                .fresh(fresh)
-                .drained(drained)
-                .arrivalBound(arrivalBound);
+        HistoryChecker checker =
+                Bench.checker(workload).fresh(fresh).drained(drained).arrivalBound(arrivalBound);
         Findings findings = check(checker, histories);
         output.report(new Result(findings.count(), findings.violations(), findings.undecided()), () -> {
             printDetails(findings);
