@@ -6,6 +6,8 @@ import dev.tidelock.client.PortSession;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
+import dev.tidelock.keys.PartitionNames;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +47,9 @@ final class CollectCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
+    private long outcomes;
+    private long items;
+
     @Override
     public Integer call() throws InterruptedException {
         if (keep && erase) {
@@ -55,78 +60,104 @@ final class CollectCommand implements Callable<Integer> {
         options.cluster = cluster;
         options.output = output;
         try (Tidelock connection = cluster.connect()) {
-            SessionOptions named = options.session();
-            PortSession found = open(connection, keep ? named.keepingOutcomes() : named);
-            found.close();
-            if (found.nextSeqAtOpen() == 1) {
-                if (erase) {
+            PortSession found = find(connection, port, options);
+            List<String> ports = found.isPartitioned()
+                    ? found.partitionIndexes().stream()
+                            .map(index -> PartitionNames.of(port, index))
+                            .toList()
+                    : List.of(port);
+            boolean known = false;
+            for (String at : ports) {
+                PortSession there = found.isPartitioned() ? find(connection, at, options) : found;
+                if (there.nextSeqAtOpen() > 1) {
+                    known = true;
+                    int exitCode = collect(connection, there, options);
+                    if (exitCode != 0) {
+                        return exitCode;
+                    }
+                } else if (erase) {
                     // The port may know the name all the same, for a session that opened it.
-                    erase(connection, 1);
+                    erase(connection, at, 1);
                 }
+            }
+            if (!known) {
                 throw Failure.badInput(
                         "'" + client + "' has settled no operation at " + port + ", so there is nothing to collect."
                                 + (erase ? " The name is free." : "") + " `tidelock inspect` lists the clients.");
             }
-            long kept = found.nextSeqAtOpen() - found.doneAtOpen() - 1;
-            long items = 0;
-            if (found instanceof PortReader && kept > 0) {
-                SessionOptions reading = named.startingAt(found.doneAtOpen() + 1);
-                PortReader reader = connection.reader(port, keep ? reading.keepingOutcomes() : reading);
-                try (Events events = new Events(connection, reader)) {
-                    TakeStream stream = new TakeStream(reader, events, options, kept, true, keep);
-                    int exitCode = stream.run();
-                    if (exitCode != 0) {
-                        return exitCode;
-                    }
-                    items = stream.written();
-                }
-            }
-            if (erase) {
-                erase(connection, found.nextSeqAtOpen());
-            } else if (!keep) {
-                release(connection, found.nextSeqAtOpen() - 1);
-            }
             Output.note("%s had %s, with %s.%s"
                     .formatted(
                             client,
-                            Output.count(kept, "kept outcome"),
+                            Output.count(outcomes, "kept outcome"),
                             Output.count(items, "item"),
                             keep ? "" : erase ? " It is erased." : " It keeps only its next seq."));
             return 0;
         }
     }
 
-    private void release(Tidelock connection, long lastSeq) {
-        try (PortSession session = open(connection, SessionOptions.named(client).keepingOutcomes())) {
+    /** A session that has closed again, and tells what was kept. */
+    private PortSession find(Tidelock connection, String at, OperationOptions options) {
+        SessionOptions named = options.session();
+        PortSession found = open(connection, at, keep ? named.keepingOutcomes() : named);
+        found.close();
+        return found;
+    }
+
+    private int collect(Tidelock connection, PortSession found, OperationOptions options) throws InterruptedException {
+        long kept = found.nextSeqAtOpen() - found.doneAtOpen() - 1;
+        outcomes += kept;
+        if (found instanceof PortReader && kept > 0) {
+            SessionOptions reading = options.session().startingAt(found.doneAtOpen() + 1);
+            PortReader reader = connection.reader(found.port(), keep ? reading.keepingOutcomes() : reading);
+            try (Events events = new Events(connection, reader)) {
+                TakeStream stream = new TakeStream(reader, events, options, kept, true, keep);
+                int exitCode = stream.run();
+                if (exitCode != 0) {
+                    return exitCode;
+                }
+                items += stream.written();
+            }
+        }
+        if (erase) {
+            erase(connection, found.port(), found.nextSeqAtOpen());
+        } else if (!keep) {
+            release(connection, found.port(), found.nextSeqAtOpen() - 1);
+        }
+        return 0;
+    }
+
+    private void release(Tidelock connection, String at, long lastSeq) {
+        try (PortSession session =
+                open(connection, at, SessionOptions.named(client).keepingOutcomes())) {
             session.releaseThrough(lastSeq);
         }
     }
 
-    private void erase(Tidelock connection, long nextSeq) {
-        if (nextSeq(connection, SessionOptions.named(client)) != nextSeq) {
-            throw Failure.refused(client + " is still at work on " + port + ", so it was not erased");
+    private void erase(Tidelock connection, String at, long nextSeq) {
+        if (nextSeq(connection, at, SessionOptions.named(client)) != nextSeq) {
+            throw Failure.refused(client + " is still at work on " + at + ", so it was not erased");
         }
         // Closing a throwaway name erases it, but gives up silently if the cluster does not answer; so look again.
-        nextSeq(connection, SessionOptions.throwaway(client).startingAt(nextSeq));
-        if (nextSeq(connection, SessionOptions.throwaway(client)) != 1) {
+        nextSeq(connection, at, SessionOptions.throwaway(client).startingAt(nextSeq));
+        if (nextSeq(connection, at, SessionOptions.throwaway(client)) != 1) {
             throw Failure.unknown(client + " has no items left, but may not have been erased. Run this again.");
         }
     }
 
-    private long nextSeq(Tidelock connection, SessionOptions options) {
-        try (PortSession session = open(connection, options)) {
+    private long nextSeq(Tidelock connection, String at, SessionOptions options) {
+        try (PortSession session = open(connection, at, options)) {
             return session.nextSeqAtOpen();
         }
     }
 
-    private PortSession open(Tidelock connection, SessionOptions session) {
+    private PortSession open(Tidelock connection, String at, SessionOptions session) {
         try {
-            return connection.reader(port, session);
+            return connection.reader(at, session);
         } catch (TidelockException e) {
             if (e.code() != TidelockException.Code.WRONG_DIRECTION) {
                 throw e;
             }
-            return connection.writer(port, session);
+            return connection.writer(at, session);
         }
     }
 }

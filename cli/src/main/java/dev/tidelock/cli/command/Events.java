@@ -54,7 +54,7 @@ final class Events implements Callback, AutoCloseable {
 
     record Completed(Outcome.Completed outcome) implements Event {}
 
-    record Refused(long seq, String reason) implements Event {
+    record Refused(long seq, String reason, int partition) implements Event {
         /** Whether the command's own timeout or cancel has caused it. */
         boolean wasAskedFor() {
             return reason.equals("timeout") || reason.equals("cancelled");
@@ -62,7 +62,7 @@ final class Events implements Callback, AutoCloseable {
     }
 
     /** If {@code displaced}, the name has passed to another run, so the {@code seq} may now mean another operation. */
-    record Unknown(long seq, String reason, boolean displaced) implements Event {}
+    record Unknown(long seq, String reason, boolean displaced, int partition) implements Event {}
 
     record Rejected(long seq, TidelockException error) implements Event {}
 
@@ -184,7 +184,7 @@ final class Events implements Callback, AutoCloseable {
         }
         switch (outcome) {
             case Outcome.Completed completed -> add(new Completed(completed));
-            case Outcome.Refused refused -> add(new Refused(refused.seq(), refused.reason()));
+            case Outcome.Refused refused -> add(new Refused(refused.seq(), refused.reason(), refused.partition()));
             case Outcome.Unknown unknown -> {
                 late.add(unknown.seq());
                 giveUpIfSilent();
@@ -196,9 +196,10 @@ final class Events implements Callback, AutoCloseable {
     public void onError(long seq, TidelockException error) {
         add(
                 switch (error.code()) {
-                    case UNREACHABLE, CLOSED, INTERNAL -> new Unknown(seq, String.valueOf(error.getMessage()), false);
+                    case UNREACHABLE, CLOSED, INTERNAL ->
+                        new Unknown(seq, String.valueOf(error.getMessage()), false, error.partition());
                     case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, REPARTITIONED ->
-                        new Unknown(seq, String.valueOf(error.getMessage()), true);
+                        new Unknown(seq, String.valueOf(error.getMessage()), true, error.partition());
                     default -> new Rejected(seq, error);
                 });
     }
@@ -249,8 +250,10 @@ final class Events implements Callback, AutoCloseable {
     private void explain() {
         String words;
         try {
-            String reply = cluster.admin()
-                    .call("why", Json.write(new Why(session.port())).toStringUtf8());
+            // The first partition stands for all.
+            String port =
+                    session.partition(session.partitionIndexes().getFirst()).port();
+            String reply = cluster.admin().call("why", Json.write(new Why(port)).toStringUtf8());
             Why.Reply why = Json.read(ByteString.copyFromUtf8(reply), Why.Reply.class);
             words = why.causes().isEmpty() ? "Waiting at " + session.port() + "..." : WhyCommand.inWords(why);
         } catch (TidelockException e) {

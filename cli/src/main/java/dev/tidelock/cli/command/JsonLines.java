@@ -17,7 +17,7 @@ import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one JSON value a line, each exactly as written. Blank lines are skipped. */
-final class JsonLines {
+final class JsonLines implements Lines {
     private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
 
     private final InputStream input;
@@ -32,14 +32,13 @@ final class JsonLines {
         this.fromLine = fromLine;
     }
 
-    /** The number of the line that {@link #next} last returned. */
-    long line() {
+    @Override
+    public long line() {
         return line;
     }
 
-    /** Returns null at the end of the input. */
-    @Nullable
-    Payload next() throws IOException {
+    @Override
+    public @Nullable Payload next() throws IOException {
         for (byte[] read = readLine(); read != null; read = readLine()) {
             if (line < fromLine) {
                 continue;

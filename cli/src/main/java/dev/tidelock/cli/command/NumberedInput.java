@@ -63,7 +63,7 @@ final class NumberedInput {
     }
 
     /** Reads the lines whose outcomes the cluster no longer keeps, and throws unless they are the ones noted. */
-    void skipWhatIsDone(JsonLines lines) throws IOException {
+    void skipWhatIsDone(Lines lines) throws IOException {
         long doneSeq = writer.nextSeq() - 1;
         if (doneSeq < firstSeq) {
             return;
@@ -78,8 +78,17 @@ final class NumberedInput {
         Mark reached = marks.getLast();
         if (reached.seq() != doneSeq || !notes.read().contains(reached.text())) {
             throw Failure.badInput(("seqs %d to %d are done, and nothing shows that they were these lines.%s\n"
-                            + "  If you know that they were, go on with --from-line %d --seq %d")
-                    .formatted(firstSeq, doneSeq, otherInput(writer), lines.line() + 1, doneSeq + 1));
+                            + "  If you know that they were, go on with --from-line %d --seq %d%s")
+                    .formatted(
+                            firstSeq,
+                            doneSeq,
+                            otherInput(writer),
+                            lines.line() + 1,
+                            doneSeq + 1,
+                            lines instanceof JsonLines
+                                    ? ""
+                                    : " --partition "
+                                            + writer.partitionIndexes().getFirst()));
         }
         marks.clear();
         done = reached;

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -43,6 +45,13 @@ final class OperationOptions {
             description = "With --client: a saved request waits on if the connection closes or this command is killed.")
     boolean stay;
 
+    @Option(
+            names = "--partition",
+            paramLabel = "I",
+            split = ",",
+            description = "Use only these partitions. Lines of stdin that belong to others are passed over.")
+    Set<Integer> partitions = new TreeSet<>();
+
     /** Only {@code take} has that option. */
     boolean confirm;
 
@@ -56,16 +65,24 @@ final class OperationOptions {
         return Tidelock.connect(cluster.options(Objects.requireNonNullElse(timeout, Duration.ZERO)));
     }
 
-    /** Numbered puts keep their outcomes, since only against those can the cluster compare a repeat. */
+    /** For a numbered stream, this ends the name's other runs, and waits until none of their puts is in doubt. */
     PortWriter writer(Tidelock connection, String port, boolean single) {
-        SessionOptions options = session();
-        if (seq != null && !single) {
-            // Ends the name's other runs, and waits until none of their puts is in doubt.
-            try (PortWriter resumed = connection.writer(port, options.client())) {
-                options = options.startingAt(Math.max(seq, resumed.doneAtOpen() + 1));
-            }
-        }
+        SessionOptions asked = session();
+        SessionOptions options = seq == null || single ? asked : chosen(SessionOptions.named(asked.client()));
         return open(options, session -> connection.writer(port, session), session -> connection.reader(port, session));
+    }
+
+    /** Numbered puts keep their outcomes, since only against those can the cluster compare a repeat. */
+    PortWriter streamWriter(Tidelock connection, PortWriter whole, int partition) {
+        PortWriter resumed = whole.partition(partition);
+        if (seq == null) {
+            return resumed;
+        }
+        resumed.close();
+        SessionOptions numbered = session().startingAt(Math.max(seq, resumed.doneAtOpen() + 1));
+        return connection
+                .writer(whole.port(), whole.isPartitioned() ? numbered.inPartitions(Set.of(partition)) : numbered)
+                .partition(partition);
     }
 
     PortReader reader(Tidelock connection, String port) {
@@ -98,13 +115,19 @@ final class OperationOptions {
         }
         try {
             if (client == null) {
-                return SessionOptions.throwaway("cli-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+                return chosen(
+                        SessionOptions.throwaway("cli-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong())));
             }
-            SessionOptions named = SessionOptions.named(client).staying(stay);
+            SessionOptions named = chosen(SessionOptions.named(client).staying(stay));
             return seq == null ? named : named.startingAt(seq).keepingOutcomes();
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** A command writes all that it takes, so it takes nothing ahead. */
+    private SessionOptions chosen(SessionOptions options) {
+        return (partitions.isEmpty() ? options : options.inPartitions(partitions)).takingAhead(false);
     }
 
     /** Numbered operations say no {@code done}, so no wait would bring them within the cluster's limit. */
@@ -121,7 +144,7 @@ final class OperationOptions {
     }
 
     int reportRefused(String operation, PortSession session, Events.Refused refused) {
-        output.report(Answer.refused(session, refused.seq(), refused.reason()), () -> {});
+        output.report(Answer.refused(session, refused), () -> {});
         Output.note("refused (%s): the %s on %s did not happen and never will."
                 .formatted(refused.reason(), operation, session.port()));
         return Failure.REFUSED;

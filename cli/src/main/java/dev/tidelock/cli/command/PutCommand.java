@@ -6,6 +6,7 @@ import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +50,14 @@ final class PutCommand implements Callable<Integer> {
             throw Failure.badInput("--from-line must be at least 1, and is only for stdin");
         }
         try (Tidelock cluster = options.connect()) {
-            PortWriter writer = options.writer(cluster, port, value != null);
+            PortWriter whole = options.writer(cluster, port, value != null);
+            if (value == null && whole.isPartitioned()) {
+                return new PartitionedPuts(cluster, whole, options, fromLine).run();
+            }
+            PortWriter writer = value == null
+                    ? options.streamWriter(
+                            cluster, whole, whole.partitionIndexes().getFirst())
+                    : whole.partition(whole.partitionOf(value));
             try (Events events = new Events(cluster, writer)) {
                 // Cancelling would refuse a numbered stream's waiting lines for good, even if it is run again.
                 if (value != null || options.seq == null) {
@@ -58,7 +66,14 @@ final class PutCommand implements Callable<Integer> {
                     events.neverCancel();
                 }
                 return value == null
-                        ? new PutStream(writer, events, options, fromLine).run()
+                        ? new PutStream(
+                                        writer,
+                                        events,
+                                        options,
+                                        new JsonLines(System.in, fromLine),
+                                        fromLine,
+                                        List.of(port))
+                                .run()
                         : putOne(writer, events, value);
             }
         }
@@ -75,7 +90,8 @@ final class PutCommand implements Callable<Integer> {
             }
             case Events.Refused refused -> options.reportRefused("put", writer, refused);
             case Events.Unknown unknown ->
-                options.reportUnknown("put", writer, unknown, options.repeat(writer, unknown.seq(), "put", port, json));
+                options.reportUnknown(
+                        "put", writer, unknown, options.repeat(writer, unknown.seq(), "put", writer.port(), json));
             case Events.Rejected(var _, var error)
             when error.code() == TidelockException.Code.CONFLICT ->
                 throw Failure.badInput(String.valueOf(error.getMessage()));

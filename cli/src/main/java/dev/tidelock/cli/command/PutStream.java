@@ -1,18 +1,22 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.collect.Lists;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.TidelockException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Puts each line of stdin, many at a time. One thread reads and submits; the command's thread counts outcomes. */
+/** Puts lines to one port or partition, many at a time. One thread reads and submits; the command's thread counts outcomes. */
 final class PutStream {
     /** A put weighs one unit, and one more for each 4 KiB, so that 8,192 puts or 32 MiB are under way at most. */
     private static final int WINDOW_UNITS = 8_192;
@@ -24,7 +28,12 @@ final class PutStream {
     private final PortWriter writer;
     private final Events events;
     private final OperationOptions options;
+    private final Lines lines;
     private final long fromLine;
+
+    /** How a command names where these lines go. */
+    private final List<String> place;
+
     private final @Nullable NumberedInput numbered;
     private final Semaphore room = new Semaphore(WINDOW_UNITS);
     private final Map<Long, Sent> underWay = new ConcurrentHashMap<>();
@@ -38,7 +47,15 @@ final class PutStream {
     private Events.@Nullable Unknown firstUnknown;
     private long unknownFromLine;
 
-    PutStream(PortWriter writer, Events events, OperationOptions options, long fromLine) {
+    PutStream(
+            PortWriter writer,
+            Events events,
+            OperationOptions options,
+            Lines lines,
+            long fromLine,
+            List<String> place) {
+        this.lines = lines;
+        this.place = place;
         this.writer = writer;
         this.events = events;
         this.options = options;
@@ -47,36 +64,80 @@ final class PutStream {
     }
 
     int run() throws InterruptedException {
-        Thread.ofPlatform().daemon().name("stdin").start(this::submitAll);
-        for (Events.Event event = events.next(); !(event instanceof Events.Ended); event = events.next()) {
-            count(event);
-        }
-        Output.note(Output.count(completed, "put") + " completed"
-                + (completedEarlier > 0 ? " (" + completedEarlier + " of them in an earlier run)" : "")
-                + (refused > 0 ? ", " + refused + " refused" : "")
-                + (unknown > 0 ? ", " + unknown + " unknown" : "")
-                + (numbered != null && numbered.recognised() > 0
-                        ? ", " + Output.count(numbered.recognised(), "line")
-                                + " skipped because an earlier run completed them or reported them refused"
-                        : "")
-                + (inputEnded ? "." : ". Nothing after line " + linesSent + " was sent."));
-        RuntimeException first = error;
-        if (firstUnknown != null) {
-            if (first != null) {
-                Output.note("  " + first.getMessage());
-            }
-            Output.note(
-                    "  From line %d on, outcomes are unknown: %s.".formatted(unknownFromLine, firstUnknown.reason()));
-            Output.note(
-                    firstUnknown.displaced()
-                            ? OperationOptions.displaced(writer)
-                            : "  Repeating it with the same input is safe: " + repeat(firstUnknown));
+        putAll();
+        Output.note(summary(List.of(this)) + (inputEnded ? "." : ". Nothing after line " + linesSent + " was sent."));
+        if (noteUnknown()) {
             return Failure.UNKNOWN;
         }
+        RuntimeException first = error;
         if (first != null) {
             throw first;
         }
         return refused > 0 || !inputEnded ? Failure.REFUSED : 0;
+    }
+
+    /** Returns once the session has ended. */
+    void putAll() throws InterruptedException {
+        Thread.ofPlatform().daemon().name("lines").start(this::submitAll);
+        for (Events.Event event = events.next(); !(event instanceof Events.Ended); event = events.next()) {
+            count(event);
+        }
+    }
+
+    static String summary(List<PutStream> streams) {
+        Function<ToLongFunction<PutStream>, Long> sum =
+                figure -> streams.stream().mapToLong(figure).sum();
+        long earlier = sum.apply(stream -> stream.completedEarlier);
+        long refused = sum.apply(stream -> stream.refused);
+        long unknown = sum.apply(stream -> stream.unknown);
+        long skipped = sum.apply(stream -> stream.numbered == null ? 0 : stream.numbered.recognised());
+        return Output.count(sum.apply(stream -> stream.completed), "put") + " completed"
+                + (earlier > 0 ? " (" + earlier + " of them in an earlier run)" : "")
+                + (refused > 0 ? ", " + refused + " refused" : "")
+                + (unknown > 0 ? ", " + unknown + " unknown" : "")
+                + (skipped > 0
+                        ? ", " + Output.count(skipped, "line")
+                                + " skipped because an earlier run completed them or reported them refused"
+                        : "");
+    }
+
+    /** Says what is in doubt, and how to settle it. Returns whether anything is. */
+    boolean noteUnknown() {
+        if (firstUnknown == null) {
+            return false;
+        }
+        RuntimeException first = error;
+        if (first != null) {
+            Output.note("  " + first.getMessage());
+        }
+        Output.note("  From line %d on, outcomes are unknown: %s.".formatted(unknownFromLine, firstUnknown.reason()));
+        Output.note(
+                firstUnknown.displaced()
+                        ? OperationOptions.displaced(writer)
+                        : "  Repeating it with the same input is safe: " + repeat(firstUnknown));
+        return true;
+    }
+
+    boolean isInDoubt() {
+        return firstUnknown != null;
+    }
+
+    boolean hasRefusals() {
+        return refused > 0;
+    }
+
+    /** Whether each of its lines has completed or been refused. */
+    boolean isFinished() {
+        return inputEnded && error == null && !isInDoubt();
+    }
+
+    long linesSent() {
+        return linesSent;
+    }
+
+    @Nullable
+    RuntimeException error() {
+        return error;
     }
 
     private void count(Events.Event event) {
@@ -88,12 +149,13 @@ final class PutStream {
                 output.report(Answer.completed(writer, outcome), () -> {});
                 settle(outcome.seq());
             }
-            case Events.Refused(long seq, String reason) -> {
+            case Events.Refused refusal -> {
                 refused++;
                 output.report(
-                        Answer.refused(writer, seq, reason),
-                        () -> Output.note("line %d was refused: %s".formatted(lineOf(seq), reason)));
-                settle(seq);
+                        Answer.refused(writer, refusal),
+                        () -> Output.note(
+                                "line %d was refused: %s".formatted(lineOf(refusal.seq()), refusal.reason())));
+                settle(refusal.seq());
             }
             case Events.Unknown outcome -> {
                 if (firstUnknown == null) {
@@ -123,9 +185,12 @@ final class PutStream {
     private String repeat(Events.Unknown first) {
         long line = numbered == null ? unknownFromLine : fromLine;
         long seq = numbered == null ? first.seq() : Objects.requireNonNull(options.seq);
-        return line == 1
-                ? options.repeat(writer, seq, "put", writer.port())
-                : options.repeat(writer, seq, "put", writer.port(), "--from-line", Long.toString(line));
+        List<String> words = Lists.newArrayList("put");
+        words.addAll(place);
+        if (line != 1) {
+            words.addAll(List.of("--from-line", Long.toString(line)));
+        }
+        return options.repeat(writer, seq, words.toArray(String[]::new));
     }
 
     private long lineOf(long seq) {
@@ -138,7 +203,6 @@ final class PutStream {
 
     private void submitAll() {
         try {
-            JsonLines lines = new JsonLines(System.in, fromLine);
             if (numbered != null) {
                 numbered.skipWhatIsDone(lines);
             }

@@ -57,6 +57,10 @@ final class TakeCommand implements Callable<Integer> {
         try (Tidelock cluster = options.connect()) {
             options.confirm = confirm;
             PortReader reader = options.reader(cluster, port);
+            if (options.seq != null && reader.partitionIndexes().size() > 1) {
+                throw Failure.badInput(
+                        "each partition of " + port + " has its own numbers, so --seq needs one --partition");
+            }
             try (Events events = new Events(cluster, reader)) {
                 options.requireRoom(reader, count);
                 return new TakeStream(reader, events, options, items, false, options.seq != null).run();

@@ -1,5 +1,6 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.base.Joiner;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.PortReader;
@@ -14,7 +15,9 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +40,11 @@ final class TakeStream {
     private final OperationOptions options;
     private final boolean keptOnly;
     private final long count;
-    /** Null if the outcomes stay kept, so that a repeat is to write the same lines. */
-    private final @Nullable WrittenItems writtenItems;
+    private final int partitions;
+    /** Whether the outcomes stay kept, so that a repeat is to write the same lines. */
+    private final boolean keeping;
+
+    private final Map<Integer, WrittenItems> writtenItems = new HashMap<>();
 
     private volatile boolean outOfTime;
     private volatile boolean writing;
@@ -64,8 +70,16 @@ final class TakeStream {
         this.keptOnly = keptOnly;
         this.count = count;
         wanted = count;
-        releasedSeq = reader.doneAtOpen();
-        writtenItems = keeping ? null : new WrittenItems(reader);
+        this.keeping = keeping;
+        partitions = reader.partitionIndexes().size();
+        if (partitions == 1) {
+            releasedSeq = reader.doneAtOpen();
+            var _ = keeping ? null : writtenAt(reader.partitionIndexes().getFirst());
+        }
+    }
+
+    private WrittenItems writtenAt(int partition) {
+        return writtenItems.computeIfAbsent(partition, _ -> new WrittenItems(reader.partition(partition)));
     }
 
     long written() {
@@ -126,7 +140,7 @@ final class TakeStream {
             try {
                 asked += events.unlessEnding(more, () -> reader.take(more, timeout, events)) ? more : 0;
             } catch (TidelockException ended) {
-                setback = setback == null ? new Events.Rejected(reader.nextSeq(), ended) : setback;
+                setback = setback == null ? new Events.Rejected(0, ended) : setback;
                 events.end();
             }
         }
@@ -137,6 +151,10 @@ final class TakeStream {
      * this thread can make, by writing that item.
      */
     private long takesAhead() {
+        if (partitions > 1) {
+            // With a take for each, no partition waits for its turn.
+            return Math.min(TAKES_AHEAD_MAX, written + (options.client == null ? 1 : partitions));
+        }
         long keptLeft = reader.nextSeqAtOpen() - 1 - releasedSeq;
         boolean mayFill = !keptOnly && keptLeft + TAKES_AHEAD_MAX > SessionOptions.KEPT_OUTCOMES;
         return mayFill ? 1 : Math.min(TAKES_AHEAD_MAX, written + 1);
@@ -159,7 +177,7 @@ final class TakeStream {
     }
 
     private void write(Outcome.Completed outcome) {
-        if (writtenItems != null && writtenItems.wasWrittenEarlier(outcome)) {
+        if (!keeping && writtenAt(outcome.partition()).wasWrittenEarlier(outcome)) {
             release(outcome);
             wanted -= keptOnly ? 1 : 0;
         } else if (unwritten == 0 && !outOfTime && canRelease() && canShow(outcome) && tryToWrite(outcome)) {
@@ -175,7 +193,7 @@ final class TakeStream {
 
     /** Once the session is closing or has ended, the name's next run would get the item again. */
     private boolean canRelease() {
-        return writtenItems == null || reader.isOpen();
+        return keeping || reader.isOpen();
     }
 
     /** Collected lines are meant to be put again, and a plain line would turn opaque bytes into JSON. */
@@ -185,11 +203,11 @@ final class TakeStream {
     }
 
     private void release(Outcome.Completed outcome) {
-        reader.acknowledge(outcome.seq());
+        reader.acknowledge(outcome);
         releasedSeq = outcome.seq();
         lastItemNanos = System.nanoTime();
-        if (writtenItems != null) {
-            writtenItems.add(outcome);
+        if (!keeping) {
+            writtenAt(outcome.partition()).add(outcome);
         }
     }
 
@@ -229,8 +247,8 @@ final class TakeStream {
                         "take",
                         reader,
                         unknown,
-                        count == 1 && options.client == null
-                                ? options.repeat(reader, unknown.seq(), "take", reader.port())
+                        count == 1 && options.client == null && partitions == 1
+                                ? options.repeat(reader, unknown.seq(), "take", port())
                                 : command(count == ENDLESS ? ENDLESS : wanted));
             case Events.Rejected rejected -> throw rejected.error();
             case Events.Refused refused
@@ -253,8 +271,8 @@ final class TakeStream {
         // Closing a throwaway name reports nothing.
         boolean saved = failure == null && (options.client != null || events.isDoneSaved());
         try {
-            if (writtenItems != null) {
-                writtenItems.conclude(saved);
+            for (WrittenItems items : writtenItems.values()) {
+                items.conclude(saved);
             }
             if (failure != null) {
                 Output.note(
@@ -267,18 +285,27 @@ final class TakeStream {
         }
     }
 
+    /** The partition's, if there is only one. */
+    private String port() {
+        return partitions == 1
+                ? reader.partition(reader.partitionIndexes().getFirst()).port()
+                : reader.port();
+    }
+
     /** The command that goes on where this one stopped, for that many items. */
     private String command(long items) {
         boolean collects = keptOnly || options.client == null;
         List<String> words =
-                new ArrayList<>(List.of(collects ? "collect" : "take", reader.port(), "--client", reader.client()));
+                new ArrayList<>(List.of(collects ? "collect" : "take", port(), "--client", reader.client()));
         if (metBytes || options.output.json) {
             words.add("--json");
         }
         if (collects) {
-            words.addAll(
-                    options.client == null ? List.of("--erase") : writtenItems == null ? List.of("--keep") : List.of());
+            words.addAll(options.client == null ? List.of("--erase") : keeping ? List.of("--keep") : List.of());
             return options.cluster.commandLine(words);
+        }
+        if (partitions > 1 && !options.partitions.isEmpty()) {
+            words.addAll(List.of("--partition", Joiner.on(',').join(options.partitions)));
         }
         if (options.confirm) {
             words.add("--confirm");
