@@ -15,6 +15,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Blaming the item at fault](blaming-the-item-at-fault.md): why nothing is guessed when an expression fails, and how `dead add` names one item.
 - [The prices of functions](prices-of-functions.md): how every CEL function is held to its charge, and numbers to one order.
 - [Numbers that a double would round](long-numbers.md): how expressions keep every digit.
+- [Partitions in the cluster](partitions.md): one stored definition, a joint stop, and where a route is checked.
 - [Where unpinned nodes go](placement.md): cutting the fewest wires.
 
 ## Steps across shards

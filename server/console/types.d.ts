@@ -41,6 +41,7 @@ interface ConnectorStatus {
   bufferedItems: number;
   backlogs: Backlog[];
   problems: string[];
+  partition?: { of: string; index: number; count: number; key: string | null; version: string };
 }
 
 interface Backlog {

@@ -106,6 +106,17 @@ describe("the console", { timeout: 600_000 }, () => {
     }
   });
 
+  it("opens a connector's first partition by its name, and links to the others", async () => {
+    const queue = join(ROOT, "examples/queue.treo");
+    await cluster.run("deploy", queue, "--name", "parted", "--partitions", "3", "--key", "id");
+    await visit(browser, `${cluster.url}/#connector=parted`, async (page) => {
+      await page.getByRole("heading", { name: "parted@0" }).waitFor();
+      await page.getByText("parted has 3 partitions by the key id:").waitFor();
+      await page.locator(".partitions").getByRole("link", { name: "@2" }).click();
+      await page.getByRole("heading", { name: "parted@2" }).waitFor();
+    });
+  });
+
   it("shows hostile payloads and names as text", async () => {
     const treo = `import reo.fifo; import reo.filter;
       hostile(in, out) { filter<"value != '${HOSTILE}x'">(in, kept) fifo<4>(kept, out) }`;

@@ -4,6 +4,7 @@ import { clusterView, health } from "./cluster-view.js";
 import { ConnectorView } from "./connector-view.js";
 import { bar, byName, find, firstRows, keyed, make, orNoMatch, shortenLists, show } from "./dom.js";
 import { isCutOff, Outage } from "./outage.js";
+import { partitionsOf } from "./partitions.js";
 
 const STATUS_INTERVAL_MS = 2000;
 const LISTED_CONNECTORS = 500;
@@ -31,6 +32,11 @@ function render() {
   }
   const firstPage = new Set(status.connectors.map((connector) => connector.name));
   const known = [...status.connectors, ...fetched.filter((connector) => !firstPage.has(connector.name))];
+  const [firstPartition] = partitionsOf({ ...status, connectors: known }, chosenConnector() ?? "");
+  if (firstPartition) {
+    location.replace(addressOf(firstPartition.name));
+    return;
+  }
   const opening = !view;
   if (!view) {
     const name = chosenConnector();

@@ -6,6 +6,7 @@ import { buildGraph, foldable, isCut } from "./graph.js";
 import { layOut } from "./layout.js";
 import { serverColours } from "./palette.js";
 import { Panel } from "./panel.js";
+import { siblings } from "./partitions.js";
 import { Picture } from "./picture.js";
 import { stepLog } from "./step-log.js";
 
@@ -27,6 +28,7 @@ export class ConnectorView {
   shape = "";
   tracing = new AbortController();
   facts = make("p", "quiet facts");
+  partitions = make("p", "partitions");
   problem = make("p", "problem");
   legend = make("div", "legend");
 
@@ -55,7 +57,7 @@ export class ConnectorView {
     this.element = make(
       "div",
       "connector",
-      make("header", "", make("div", "name", make("h1", "name", name), this.facts), tools),
+      make("header", "", make("div", "name", make("h1", "name", name), this.facts, this.partitions), tools),
       make("div", "stage card", this.problem, this.picture.element, this.legend),
       this.log,
       this.panel.element,
@@ -72,6 +74,7 @@ export class ConnectorView {
   update(status) {
     this.status = status;
     this.colourOf = serverColours(status);
+    show(this.partitions, siblings(status, this.name));
     this.panel.select(chosenEnd());
   }
 

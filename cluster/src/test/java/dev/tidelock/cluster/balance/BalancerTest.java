@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -297,6 +298,24 @@ class BalancerTest {
                                 .equals(world.clientSites.get(name))))
                 .hasSizeGreaterThan(free.size() * 8 / 10);
         assertCalmsDown(world);
+    }
+
+    @Test
+    void partitionsStayApartThoughTheirClientsAreAtOneSite() {
+        World world = new World(1, 12, 6_000);
+        List<String> partitions = IntStream.rangeClosed(1, 12)
+                .mapToObj(copy -> "manifest-" + copy)
+                .toList();
+        world.partition(partitions);
+        partitions.forEach(name -> {
+            world.shares.put(name, 0.03);
+            world.clientSites.put(name, "a");
+        });
+        world.run(120);
+
+        assertThat(partitions.stream()
+                        .map(name -> world.serverOf(world.layout(name).parts().getFirst())))
+                .doesNotHaveDuplicates();
     }
 
     @Test

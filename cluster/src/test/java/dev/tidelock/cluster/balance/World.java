@@ -15,6 +15,7 @@ import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Traffic;
 import dev.tidelock.cluster.load.Usage;
 import dev.tidelock.cluster.shard.query.BufferTotals;
+import dev.tidelock.model.Partitioning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded cluster of two-core machines at three sites, under Quaymark's mix, a second at a time. Its machines are
@@ -222,6 +224,29 @@ final class World {
         return catalog.requireServer(shard(part.shard()).preferred()).server();
     }
 
+    /** Makes these the partitions of one connector, as far as the balancer can tell. */
+    void partition(List<String> connectors) {
+        var partitioning = new Partitioning(connectors.size(), null, 1, Map.of());
+        connectors.forEach(
+                name -> put(name, layout(layout(name).id(), layout(name).parts(), partitioning)));
+    }
+
+    private static Layout layout(long id, List<PartPlace> parts, @Nullable Partitioning partitioning) {
+        return new Layout(
+                id,
+                "",
+                new Layout.Size(1, 1, 1, 0),
+                parts,
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                Lineage.NONE,
+                null,
+                Layout.FORMAT,
+                partitioning);
+    }
+
     void put(String connector, Layout layout) {
         edit(edit -> edit.put(new Deployment(connector, new State.Running(layout))));
     }
@@ -242,21 +267,7 @@ final class World {
                         new Layout.Ties(cut, false, !cut),
                         null))
                 .toList();
-        put(
-                name,
-                new Layout(
-                        catalog.version(),
-                        "",
-                        new Layout.Size(1, 1, 1, 0),
-                        parts,
-                        Map.of(),
-                        Map.of(),
-                        List.of(),
-                        List.of(),
-                        Lineage.NONE,
-                        null,
-                        Layout.FORMAT,
-                        null));
+        put(name, layout(catalog.version(), parts, null));
         parts.forEach(
                 part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));
     }

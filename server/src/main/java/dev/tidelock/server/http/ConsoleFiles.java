@@ -27,6 +27,7 @@ final class ConsoleFiles {
             "/painter.js",
             "/palette.js",
             "/panel.js",
+            "/partitions.js",
             "/picture.js",
             "/shapes.js",
             "/step-log.js",

@@ -18,6 +18,9 @@ class GrantsTest {
         "a*a, a, false",
         "*/in, x/in, true",
         "a.c/in, abc/in, false",
+        "orders/in, orders@3/in, true",
+        "orders@3/in, orders@4/in, false",
+        "orders@3/in, orders/in, false",
         "a*b*b, ab, false"
     })
     void onlyTheStarIsSpecial(String pattern, String port, boolean matches) {
@@ -33,6 +36,8 @@ class GrantsTest {
         "team-*, team-a, true",
         "orders/in, orders, false",
         "*/in, orders, false",
+        "orders, orders@3, true",
+        "orders@3, orders, false",
         "orders/*, orders2, false"
     })
     void adminNeedsTheWholeConnector(String pattern, String connector, boolean allowed) {

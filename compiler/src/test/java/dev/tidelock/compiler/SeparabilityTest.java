@@ -1,0 +1,80 @@
+package dev.tidelock.compiler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.keys.Routing;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SeparabilityTest {
+    private static final String JOIN = "join<\"%s\", \"1s\", 9>(x, b, out, late)";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            sync(a, x)                                 | value.order.id         | order.id |
+            fifo<4>(a, y) filter<"value.n > 1">(y, x)  | value['order'] .id     | order.id |
+            delay<"1s", 4>(a, y) lossy(y, x)           | value.id               | id       |
+            sync(a, x)                                 | value.id               |          | without --key
+            sync(a, x)                                 | value.id               | order.id | its key is not value.order.id
+            sync(a, x)                                 | value['order.id']      | order.id | its key is not value.order.id
+            sync(a, x)                                 | value.id + 'x'         | id       | its key is not value.id
+            sync(a, x)                                 | value.s.id             | id       | its key is not value.id
+            transformer<"value.n">(a, y) fifo<4>(y, x) | value.id               | id       | those at x need not be as they were put
+            sync(a, x) syncspout(x, y)                 | value.id               | id       | those at x need not be as they were put
+            """)
+    void aJoinMustBeKeyedByTheFieldOfUnchangedItems(
+            String way, String expression, @Nullable String key, @Nullable String objection) {
+        List<String> found = of("t(a, b, out, late) { " + way + " " + JOIN.formatted(expression) + " }", key)
+                .objections();
+
+        if (objection == null) {
+            assertThat(found).isEmpty();
+        } else {
+            assertThat(found).singleElement().asString().contains(objection);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            variable(a, b)                 | its own cell at a and b
+            fifofull<1>(a, b)              | its own initial token
+            sequencer(a, b)                | its own initial token
+            """)
+    void cellsAndTokensAreNamed(String channel, String objection) {
+        assertThat(of("t(a, b) { " + channel + " }", "id").objections())
+                .singleElement()
+                .asString()
+                .contains(objection);
+    }
+
+    @Test
+    void jobsWithoutAKeyAreSeparableAndTheirResultsFollowTheirTickets() {
+        Separability found = of("""
+                t(in, work, result, both, out, failed) {
+                  fifo<4>(result, r) sync(both, r) sync(both, i) sync(in, i)
+                  jobs<"", "1s", 2, 9>(i, work, r, out, failed)
+                }""", "id");
+
+        assertThat(found.objections()).isEmpty();
+        assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("result", Routing.By.TICKET));
+    }
+
+    @Test
+    void whatJobsGiveIsNoLongerAsItWasPut() {
+        String two = """
+                t(in, w1, r1, w2, r2, out, failed) {
+                  jobs<"value.id", "1s", 2, 9>(in, w1, r1, x, failed)
+                  jobs<"value.id", "2s", 2, 9>(x, w2, r2, out, failed)
+                }""";
+
+        assertThat(of(two, "id").objections()).singleElement().asString().contains("2s", "those at x");
+    }
+
+    private static Separability of(String text, @Nullable String key) {
+        return new Separability(Plans.compile(text), key);
+    }
+}

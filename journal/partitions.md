@@ -1,0 +1,59 @@
+# Partitions in the cluster
+
+Eighty small machines held 600,000 puts a second while the mean server used half a core: the two hottest connectors each ran on one thread, behind one uplink.
+Partitions divide both. This page is about the servers' side. [The rules as built](../docs/internals/partitions.md) are in the manual.
+
+## What stands for the whole
+
+| Option | For | Against |
+|---|---|---|
+| Partitions as parts of one deployment | One row, one rollout | A layout has one part for each shard and one place for each port. A change would pause all. |
+| A row for the family, beside those of its members | One place for the count and the key | A second table that backups, restores, pruning and the merge after `recover` must keep in step with the first |
+| **Only the members' rows, found by their names** | Nothing to keep in step | A look at all members costs a walk over up to 1,024 rows. |
+
+No earlier release allowed `@` in a name, so the third needs no conversion.
+
+The first deploy is one edit. N ordinary deploys would have been less code, but a refusal for memory at the 700th would leave 699 running. A layout's id is the version that
+recorded it, so that edit raises the version by N.
+
+## One stored definition
+
+A definition has a plan, and a plan names its connector, its id and its shards in every fragment.
+
+| Option | Verdict |
+|---|---|
+| Store the connector once, and plan again at each read | A later release's planner may give other parts than those that run. |
+| Keep equal definitions once, with only the name and id blanked | One for each choice of shards: 80 on 80 machines. |
+| Plan one partition, and relabel it for the others | It needs a second placer, which must know sites, `spread` and durability too. |
+| **Plan each, and relabel its shards to 0, 1, … for storage** | The planner stays the only placer. Partitions that are cut alike share their bytes, wherever they run. |
+
+The bytes are interned weakly, so no count of uses is kept. Each edit of a change carries them again; snapshots and heaps have them once.
+
+## Changing the count or the key
+
+The first design logged the new layouts before the pause, so that any leader could finish. That needed a waiting state for partitions that do not exist yet, a barrier between
+rollouts, and a way back for both. It was dropped on paper, for a simpler rule: `Pausing` belongs to the call that wrote it, and any other leader resumes. The call's repeat begins again.
+The decision is then one edit, after which each row goes on alone.
+
+Generations end in the new part, before it thaws, and not in the old. Ending them in the old would have shut a stream out of its own outcomes at a partition that is gone.
+
+## Where a route is checked
+
+| Option | Verdict |
+|---|---|
+| At the server that takes the request | Its view may be old, and it cannot tell a repeat. |
+| In the engine, for each put | It would read each item on the thread that limits a connector. |
+| **On a network thread of the leader; the engine only judges those that fail** | A session opens only if the view and the part agree on the partitioning. |
+
+A wrong guess: that a put behind a misrouted one in an HTTP batch could simply get a timeout of 0. If the misrouted one is a repeat, the next is then refused for a timeout that has not passed.
+The session now notes the first put that it really rejected.
+
+## The balancer
+
+It weighs parts and knew nothing of partitions. Its move towards a connector's clients would have drawn all partitions to one site. That move is now left out if it spreads them less evenly,
+and a move for relief counts half if it does. A ban was rejected: with as many partitions as machines, no slow machine could shed one.
+
+## The oracle
+
+A third of the cluster simulator's seeds add a name that is deployed now whole and now in up to three partitions. Its clients guess partitions and follow 421 and 412.
+The model orders every 421, 400 and completed put against the deploys, with a hash of its own.
