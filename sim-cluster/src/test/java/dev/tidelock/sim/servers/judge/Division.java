@@ -38,7 +38,7 @@ public record Division(int count, @Nullable String key) {
         return Optional.ofNullable(key == null ? writer : fields.get(key)).map(text -> {
             var crc = new CRC32();
             crc.update(text.getBytes(UTF_8));
-            return (int) (((crc.getValue() * 0x9E3779B1L) & 0xFFFF_FFFFL) * count >>> 32);
+            return (int) ((((crc.getValue() * 0x9E3779B1L) & 0xFFFF_FFFFL) * count) >>> 32);
         });
     }
 }
