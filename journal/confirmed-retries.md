@@ -18,26 +18,41 @@ The flag is at a port. The `jobs` may be behind transformers, cuts, folds and bu
 | Carry the flag in the step | Offers, votes, decisions and their stored records would each change, and behind a buffer there is no take in the step. Not built. |
 | Ask the ports when a lease ends | They would have to store who got each ticket, and every expiry would wait for far shards. Not built. |
 | Count by default, and have ports report confirming takes | A lost report, or a retry that still lies in a buffer, would cost a sound job a try. Not built. |
-| **Ports report both kinds. Silence can be free only once a confirming take has come** | A connector without such takes behaves as in 0.5.0 under any fault. |
+| **Ports report both kinds. Silence can be free only if the retry can get to a port where takes confirm** | In a connector without such takes every attempt counts, as in 0.5.0. |
 
 `WorkTrails` follows the ways of `work` through each part, and tells the neighbours at cuts and split buffers. A port that it reaches looks for tickets anywhere in the items that it gives,
 since a worker needs its ticket however the job is reshaped. First attempts in their usual form are skipped by their first bytes, so the usual job sends no message. Other ports pay one test of a list.
-A retry's `Standing` is a fifth mark in its row, and one effect says that confirming takes have come. Both go wherever the table goes, and need level 3. A saved take keeps its flag in the log.
+A retry's `Standing` is a fifth mark in its row, and an effect names each port to which a confirming take has come. Both go wherever the table goes, and need level 3. A saved take keeps its flag in the log.
 
 ### A retry of which no port has told
 
-It was dropped, or it lies in a buffer, or its report is lost. Once confirming takes have come:
+It was dropped, or it lies in a buffer, or its report is lost. **The rule: a retry that can get to a confirming port counts only on evidence.** That is its ticket at `result`, or the report
+that only other takes have got it. So no fault, delay or shape can cost it a try.
 
-| Known | The retry |
+That leaves two questions, and the buffer asks them when the lease ends (`RetrySearch`). Each part on the trail walks its ways behind the retry (`Walk`), and names the crossings at which to ask next.
+
+| Question | The fact that answers it |
 |---|---|
-| There is a *doubt* since it was offered: a link on the trail failed, a leader changed, or a confirming take got an item without a ticket | is free. Doubts end with their faults. |
-| Otherwise, a *sure way*, of syncs, mergers and fifos, brings every job to some take | is still on its way, and keeps its lease. That starts afresh when a confirming take gets it. |
-| Neither | counts. |
+| Can it get to a confirming port? | Filters and transformers have no state, so the walk runs them on the item. Behind a rule, a cell or a keyed table the item is unknown, and passes all. It counts only when every part has said no. |
+| Should it be given again? | The first walk to reach a queue notes where that ends. Once all below this mark has left, the retry is not there. It is given again when a whole way is clear, to a confirming port or to a waiting take. |
 
-**Wrong guesses.** At first silence was always free, and a job that a `filter` dropped was given out for ever. The first repair counted silence only if the ports were in the buffer's own step and shard.
-It left that loop behind cuts and buffers. It also counted the retries of a confirming take whose item had lost its ticket.
-The second gave a retry on a sure way again, for free. Keyed seed 1301 then gave a job to plain takes for ever, each too late. And a fifo before `work` filled with dead tickets,
-which a worker ran one at a time while the live ones expired behind them (`lapsed_jobs_circle_in_fifo`, found by a model that cross-checked this).
+The second answer never decides whether it counts. Both only grow more certain, so answers may be late, repeated or lost. Nothing of a search is logged, and a new leader begins again.
+A search costs a query and an answer for each crossing, once in a lease, and only for a retry that no take has got within its lease.
+
+**What stays bounded if no evidence comes.** A retry that waits in a buffer adds nothing to it. One that a `lossy` drops is given once in a lease, with no error added to its row.
+Its copies fill other buffers at that pace, up to their capacities.
+
+| Option | Verdict |
+|---|---|
+| Silence is always free | Built first. A job that a `filter` dropped was given out for ever. |
+| Silence counts if the ports are in the buffer's own step and shard | Built. It left that loop behind cuts and buffers, and counted the retries of a confirming take whose item had lost its ticket. |
+| Give a silent retry again, for free, wherever it may be | Built. Keyed seed 1301 gave a job to plain takes for ever, each too late. A fifo before `work` filled with dead tickets, which a worker ran one at a time while the live ones expired behind them (`lapsed_jobs_circle_in_fifo`). |
+| Guess from the graph: keep the lease if syncs and fifos lead to some port, be free after a fault, and else count | Built, and wrong both ways. An unread copy in a fifo kept a dropped retry leased for good. A transformer behind a fifo made a waiting retry count (`retry_is_lost_on_its_way`). |
+| Give it again with the same ticket | No ticket would die in a buffer. But a worker that had been away for an hour would run the job once for each lease, and a lapsed ticket would still be honoured. Not built. |
+| Give it again only while a take waits | A worker that polls with no timeout never waits. Not built. |
+| Give it again when the buffers are empty | Under a steady backlog they never are. Hence the marks. |
+| Have each channel report what it drops | It would put a cost in every step, and a lost report would leave the question open. Not built. |
+| Skip the search while no confirming port is known | Built. But a port that was cut off when its first confirming take came has not been able to say so. Now its answer is awaited. |
 
 ## What the libraries do
 
@@ -63,7 +78,11 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 
 ## What remains
 
-- Without a sure way, a retry counts if it waits in a buffer for its whole lease, or if its report is that late on a link that has not failed. Telling those from a drop needs each channel to report what it drops.
+- Until the first confirming take comes to a port, nothing tells its workers from those of 0.5.0, and a retry that waits for them counts. That holds for a port that a change has renamed,
+  and for one whose leader fell before it could report its first such take.
+- A filter cannot bar a retry that is unknown: behind a rule, a cell or a keyed table, where two ways with different items merge, or in another part if it is over 16 KiB. If it drops one, that is given again in each lease.
+- A retry that waits for a part's answer keeps its lease while that part is out of reach, also where no take confirms.
+- A reader of copies that does not confirm looks like a worker. A retry that only it has got counts.
 - Beside confirming takes, a plain take's retry is free if a fault loses its report.
 - A frozen worker's takes now get jobs until the keepalive ends its connection, after 20 s. That was half a lease. With 200 takes, one job in 100 missed the old wait of three leases.
 - A retry that a confirming take and a plain one both get, as copies, is free.
@@ -74,6 +93,8 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 
 ## Tests
 
-`SilentWorkerTest` has nine ways from the buffer to the port, with both kinds of take and failovers. `verify` reads `confirm` from a history. It demands that such a retry is free if syncs lead to its port, and that all count if no take confirms.
+`SilentWorkerTest` has nine ways from the buffer to the port, with both kinds of take and failovers. It has eight in which a retry waits, and nine in which it is dropped. `verify` reads `confirm` from a history.
+It demands that such a retry is free if syncs, fifos, delays and transformers lead to its port, and that all count if no take confirms.
 It allows either for a plain take beside confirming ones, since it does not know where faults were. In the simulator's connectors with a `jobs`, none, a third, two thirds or all of the clients confirm.
+`sim/seeds retries` draws such ways, and in the end every job must leave though nobody reads the copies. Behind a buffer, `verify` leaves many histories undecided: 183 of seeds 17 to 316, with the short search that those use.
 The code that this replaced is in [attempts](attempts/watching-silent-workers).

@@ -29,7 +29,7 @@ class LayersTest {
             layer("end", "proto store link turn part"),
             layer("port", "store turn part end"),
             layer("buffer", "proto store link turn part end"),
-            layer("keyed", "store turn part end buffer"),
+            layer("keyed", "proto store link turn part end buffer"),
             layer("fold", "store turn part end port"),
             layer("commit", "proto store link turn part end port"),
             layer("negotiate", "proto store link turn part end port commit"),

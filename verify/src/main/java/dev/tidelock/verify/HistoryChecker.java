@@ -43,7 +43,7 @@ public final class HistoryChecker {
     /** The search nests once for each lossy channel or router that flows in a step. */
     private static final long STACK_BYTES = 64 << 20;
 
-    private static final long SPARE_WORK = 2_000_000;
+    public static final long DEFAULT_SPARE_WORK = 2_000_000;
 
     private static final String UNLESS_OUT_OF_REACH =
             ", though its readers went on until they were refused; that is a loss"
@@ -62,6 +62,7 @@ public final class HistoryChecker {
     private final Map<String, KeyHomes> partitioned = new TreeMap<>();
     private final Map<String, Firing> firings = new HashMap<>();
     private long arrivalBoundNs = DEFAULT_ARRIVAL_BOUND.toNanos();
+    private long spareWork = DEFAULT_SPARE_WORK;
     private boolean fresh;
     private boolean drained;
     private boolean checked;
@@ -92,6 +93,13 @@ public final class HistoryChecker {
     @CanIgnoreReturnValue
     public HistoryChecker partitioned(String name, @Nullable String field, int count) {
         partitioned.put(name, new KeyHomes(connector(name), field, count));
+        return this;
+    }
+
+    /** Sets when a search gives up undecided; see {@link Search#run}. */
+    @CanIgnoreReturnValue
+    public HistoryChecker spareWork(long work) {
+        spareWork = work;
         return this;
     }
 
@@ -238,7 +246,7 @@ public final class HistoryChecker {
         boolean endsAtRest = emptied || (gaveUp && missing.isEmpty());
         Search search = new Search(recording.wiring, recording.items, recording.clients(), arrivalBoundNs, endsAtRest);
         search.allowLetters(recording.ordered);
-        Search.Result result = search.run(SPARE_WORK, fresh);
+        Search.Result result = search.run(spareWork, fresh);
         String text = recording.name + ": " + result.text();
         switch (result.verdict()) {
             case EXPLAINED -> missing.forEach(item -> report.undecided(item + UNLESS_OUT_OF_REACH));

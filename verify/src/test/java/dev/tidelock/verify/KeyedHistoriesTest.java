@@ -37,6 +37,12 @@ class KeyedHistoriesTest {
             .add(new Primitive.Jobs("value % 2", 1000, 2, 3), "a result", "work out failed")
             .ports("a result", "work out failed");
 
+    private static final Connector BUFFERED_JOBS = new ConnectorBuilder()
+            .add(new Primitive.Jobs("", 1000, 2, 3), "a result", "w out failed")
+            .fifo(9, "w", "y")
+            .add(new Primitive.Transformer("value"), "y", "work")
+            .ports("a result", "work out failed");
+
     /** Operations are {@code PORT=VALUE}, one after the other, and {@code wait} lets a second pass. A take at {@code work!} confirms. */
     private static Findings check(Connector connector, String history) {
         HistoryChecker checker = new HistoryChecker(Map.of("c", connector)).fresh(true);
@@ -92,6 +98,20 @@ class KeyedHistoriesTest {
             """)
     void aHistoryIsJudged(String kind, boolean allowed, String history) {
         Findings findings = check(kind.equals("delay") ? DELAY : kind.equals("join") ? JOIN : JOBS, history);
+        assertThat(findings.undecided()).isEmpty();
+        assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            true  | a=1 work!={T1,'attempt':1,'job':1} wait wait wait work!={T2,'attempt':2,'job':1} result={T2,'value':0} out={'job':1,'value':0}
+            true  | a=1 work!={T1,'attempt':1,'job':1} wait wait work!={T2,'attempt':2,'job':1} wait work!={T3,'attempt':2,'job':1}
+            true  | a=1 wait wait failed={'job':1,'errors':['lease\\u0020expired','lease\\u0020expired']} work={T1,'attempt':1,'job':1} work={T2,'attempt':2,'job':1}
+            false | a=1 work!={T1,'attempt':1,'job':1} wait wait failed={'job':1,'errors':['lease\\u0020expired','lease\\u0020expired']} work!={T2,'attempt':2,'job':1}
+            """)
+    void soIsOneOfJobsWithABufferBeforeTheirWorkers(boolean allowed, String history) {
+        Findings findings = check(BUFFERED_JOBS, history);
+
         assertThat(findings.undecided()).isEmpty();
         assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
     }

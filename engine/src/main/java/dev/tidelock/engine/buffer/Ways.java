@@ -2,6 +2,7 @@ package dev.tidelock.engine.buffer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
@@ -19,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The ways that items can take through one part, as a directed graph. */
@@ -27,10 +27,31 @@ public final class Ways {
     /** A way that goes on in a neighbour, which knows it by the same name. */
     public record Crossing(String name, int neighbour) {}
 
+    /** What happens to an item between two places. Ends are numbered as in the part's store. */
+    sealed interface Passage {
+        enum Plain implements Passage {
+            AS_IT_IS,
+            REMADE
+        }
+
+        record Through(Primitive channel) implements Passage {}
+
+        /** It waits among the items of that end. */
+        record Queue(int end) implements Passage {}
+
+        /** It waits in the rows of that keyed buffer, and leaves inside another item. */
+        record Table(String buffer) implements Passage {}
+    }
+
+    record Hop(Passage passage, Place to) {}
+
     public static final class Place {
         final List<Place> next = new ArrayList<>(1);
         final List<Place> previous = new ArrayList<>(1);
-        private final List<Place> surelyNext = new ArrayList<>(0);
+
+        /** As {@link #next}, without the ways of dead letters. */
+        final List<Hop> hops = new ArrayList<>(1);
+
         private final List<String> takePorts = new ArrayList<>(0);
         private final List<Crossing> crossings = new ArrayList<>(0);
 
@@ -47,11 +68,9 @@ public final class Ways {
             other.previous.add(this);
         }
 
-        private void leadTo(Place other, boolean surely) {
+        private void leadTo(Place other, Passage passage) {
             leadTo(other);
-            if (surely) {
-                surelyNext.add(other);
-            }
+            hops.add(new Hop(passage, other));
         }
     }
 
@@ -68,8 +87,11 @@ public final class Ways {
     private final Map<String, Place> behindEnds = new HashMap<>();
 
     private final Set<Place> failing = new HashSet<>();
+    private final Map<String, Buffer> buffers;
+    private int ends;
 
     public Ways(Part part) {
+        buffers = Maps.uniqueIndex(part.buffers(), Buffer::name);
         for (Buffer buffer : part.buffers()) {
             if (buffer.writerShard() != buffer.readerShard()) {
                 Holder halves = holder(buffer.name());
@@ -94,21 +116,12 @@ public final class Ways {
 
     /** Adds the places that an item can get to from there, other than as a dead letter, and returns those that are new. */
     public List<Place> follow(Place from, Set<Place> reached) {
-        return follow(from, reached, place -> place.next);
-    }
-
-    /** The same for the places that every item gets to from there, unchanged. */
-    public List<Place> followSurely(Place from, Set<Place> reached) {
-        return follow(from, reached, place -> place.surelyNext);
-    }
-
-    private List<Place> follow(Place from, Set<Place> reached, Function<Place, List<Place>> onward) {
         List<Place> found = new ArrayList<>();
         Deque<Place> open = new ArrayDeque<>(List.of(from));
         for (Place place = open.poll(); place != null; place = open.poll()) {
             if (!failing.contains(place) && reached.add(place)) {
                 found.add(place);
-                open.addAll(onward.apply(place));
+                open.addAll(place.next);
             }
         }
         return found;
@@ -119,15 +132,15 @@ public final class Ways {
                 Stream.generate(Place::new).limit(fragment.nodes().size()).toList();
         Place failures = new Place();
         failing.add(failures);
-        boolean shedsLetters =
-                fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE);
         for (End end : fragment.ends()) {
             String name = Buffer.nameAt(end.name());
-            if (end.kind() == End.Kind.PUSH) {
-                (end.node() == End.NO_NODE ? failures : nodes.get(end.node()))
-                        .leadTo(holder(name).entrance, !end.lossy());
+            int index = ends++;
+            if (end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE) {
+                failures.leadTo(holder(name).entrance);
+            } else if (end.kind() == End.Kind.PUSH) {
+                nodes.get(end.node()).leadTo(holder(name).entrance, enter(requireNonNull(buffers.get(name)), index));
             } else if (end.kind() == End.Kind.POP) {
-                holder(name).exit.leadTo(nodes.get(end.node()), !shedsLetters);
+                holder(name).exit.leadTo(nodes.get(end.node()), new Passage.Queue(index));
                 behindEnds.put(end.name(), nodes.get(end.node()));
             } else if (end.kind() == End.Kind.TAKE) {
                 nodes.get(end.node()).takePorts.add(end.name());
@@ -139,16 +152,14 @@ public final class Ways {
             shared.put(name, wire);
             if (cut.outgoing()) {
                 wire.crossings.add(new Crossing(name, cut.neighbour()));
-                nodes.get(cut.node()).leadTo(wire, true);
+                nodes.get(cut.node()).leadTo(wire, Passage.Plain.AS_IT_IS);
             } else {
-                wire.leadTo(nodes.get(cut.node()), true);
+                wire.leadTo(nodes.get(cut.node()), Passage.Plain.AS_IT_IS);
             }
         }
         for (Fragment.Atom atom : fragment.atoms()) {
             Place channel = new Place();
-            boolean passesAll =
-                    atom.primitive() instanceof Primitive.Sync || atom.primitive() instanceof Primitive.PriorityMerger;
-            atom.inputs().forEach(node -> nodes.get(node).leadTo(channel, passesAll));
+            atom.inputs().forEach(node -> nodes.get(node).leadTo(channel, new Passage.Through(atom.primitive())));
             if (atom.primitive() instanceof Primitive.Rules rules) {
                 List<Holder> cells = atom.cells().stream()
                         .map(end ->
@@ -159,7 +170,7 @@ public final class Ways {
                 List<Place> outputs = atom.outputs().stream().map(nodes::get).toList();
                 rules.rules().forEach(rule -> add(rule, inputs, outputs, cells));
             } else if (!takesResults(atom.primitive())) {
-                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node), true));
+                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node), Passage.Plain.AS_IT_IS));
             }
             if (mayFail(atom.primitive())) {
                 channel.leadTo(failures);
@@ -167,13 +178,21 @@ public final class Ways {
         }
     }
 
+    /** What lies behind a buffer's writing end. A fifo that is not split has one queue, which its reading end stands for. */
+    private static Passage enter(Buffer buffer, int end) {
+        return buffer.keyed() == null && buffer.writerShard() == buffer.readerShard()
+                ? Passage.Plain.AS_IT_IS
+                : new Passage.Queue(end);
+    }
+
     private static void add(Rule rule, List<Place> inputs, List<Place> outputs, List<Holder> cells) {
         for (Rule.Assignment output : rule.outputs()) {
-            sources(output.term(), rule, inputs, cells).forEach(source -> source.leadTo(outputs.get(output.target())));
+            sources(output.term(), rule, inputs, cells)
+                    .forEach(source -> source.leadTo(outputs.get(output.target()), Passage.Plain.REMADE));
         }
         for (Rule.Assignment update : rule.updates()) {
             sources(update.term(), rule, inputs, cells)
-                    .forEach(source -> source.leadTo(cells.get(update.target()).entrance));
+                    .forEach(source -> source.leadTo(cells.get(update.target()).entrance, Passage.Plain.REMADE));
         }
     }
 
@@ -203,7 +222,9 @@ public final class Ways {
     Holder holder(String name) {
         return holders.computeIfAbsent(name, _ -> {
             Holder holder = new Holder(new Place(), new Place());
-            holder.entrance.leadTo(holder.exit, true);
+            Buffer buffer = buffers.get(name);
+            boolean hasRows = buffer != null && buffer.keyed() != null && !(buffer.keyed() instanceof Primitive.Delay);
+            holder.entrance.leadTo(holder.exit, hasRows ? new Passage.Table(name) : Passage.Plain.AS_IT_IS);
             exits.add(holder.exit);
             return holder;
         });

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.engine.proto.Messages.RetryAnswer;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Primitive;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -105,8 +107,9 @@ final class Jobs implements Kind {
         /** While it is offered or leased. */
         Standing standing = Standing.COUNTED;
 
-        /** The {@link WorkTrail#doubts} when it was offered. Those of an earlier leader are not known. */
-        long doubts = -1;
+        /** While it is leased, has outlasted a lease, and no port has told of it. A new leader begins again. */
+        @Nullable
+        RetrySearch search;
 
         Job(long id, Line line) {
             this.id = id;
@@ -176,8 +179,10 @@ final class Jobs implements Kind {
     /** Leased jobs whose rows lack their standing. */
     private final List<Job> reported = new ArrayList<>(0);
 
+    /** Those that the table may lack. */
+    private final Set<String> newConfirmingPorts = new LinkedHashSet<>(0);
+
     private boolean maySpareRetries;
-    private boolean hasConfirmingTakes;
     private long nextResult;
     private int undecidedRenewals;
     private int behindTheirKeys;
@@ -222,9 +227,27 @@ final class Jobs implements Kind {
     }
 
     @Override
-    public void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {
-        hasConfirmingTakes |= confirms;
-        Job job = retry == null ? null : holderOf(retry);
+    public void noteConfirmingPort(String port) {
+        newConfirmingPorts.add(port);
+    }
+
+    @Override
+    public void noteAnswer(RetryAnswer answer) {
+        Job job = holderOf(new JobResult.Ticket(
+                answer.getQuery().getJob(), answer.getQuery().getSerial()));
+        if (job != null && job.search != null && job.standing == Standing.UNCLAIMED) {
+            job.search.hear(answer);
+            if (job.search.fate() != RetrySearch.Fate.OPEN && leased.remove(job)) {
+                // Its lease went on only while the answer was awaited.
+                job.time -= Math.max(0, leaseEndNanos(job) - table.nowNanos());
+                leased.add(job);
+            }
+        }
+    }
+
+    @Override
+    public void noteTake(JobResult.Ticket retry, boolean confirms) {
+        Job job = holderOf(retry);
         if (job != null && job.standing.after(confirms) != job.standing) {
             job.standing = job.standing.after(confirms);
             if (job.state == State.LEASED) {
@@ -287,11 +310,7 @@ final class Jobs implements Kind {
             if (expiryAwaitsRounds) {
                 break;
             }
-            if (isOnItsWay(leased.getFirst())) {
-                lease(leased.removeFirst());
-            } else if (expire(leased.getFirst())) {
-                table.expiredLeases++;
-            } else {
+            if (!endLease(leased.getFirst())) {
                 readAhead(leased.stream().takeWhile(job -> leaseEndNanos(job) <= table.nowNanos()));
                 break;
             }
@@ -487,7 +506,6 @@ final class Jobs implements Kind {
             if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial() | (job.serial & LAPSED);
                 job.standing = maySpareRetries && job.attempts > 0 ? Standing.UNCLAIMED : Standing.COUNTED;
-                job.doubts = trail.doubts();
                 job.toldLeaseMillis = definition.leaseMillis();
                 if (oldest == null || passedOver.remove(job)) {
                     inlet.recall(job.id);
@@ -497,10 +515,7 @@ final class Jobs implements Kind {
                     save(job, State.OFFERED);
                 }
                 offered.add(job);
-                work.add(table.render(new JsonText("{\"ticket\":\""
-                                + new JobResult.Ticket(job.id, job.serial).text(definition.leaseMillis())
-                                + "\",\"attempt\":" + (job.attempts + 1) + ",\"job\":")
-                        .item(value)));
+                work.add(table.render(workOf(job, job.attempts + 1, value)));
             } else {
                 save(job, State.WAITING, 0, List.of());
                 passedOver.add(job);
@@ -509,6 +524,11 @@ final class Jobs implements Kind {
         }
         mayOfferMore = mayOffer();
         return !sliceOver;
+    }
+
+    private JsonText workOf(Job job, long attempt, Value value) {
+        String ticket = new JobResult.Ticket(job.id, job.serial).text(job.toldLeaseMillis);
+        return new JsonText("{\"ticket\":\"" + ticket + "\",\"attempt\":" + attempt + ",\"job\":").item(value);
     }
 
     private boolean hasCandidates() {
@@ -615,11 +635,12 @@ final class Jobs implements Kind {
     }
 
     private void saveReports() {
-        if (hasConfirmingTakes && maySpareRetries) {
-            table.noteConfirmingTakes();
+        if (maySpareRetries) {
+            newConfirmingPorts.forEach(table::noteConfirmingPort);
+            newConfirmingPorts.clear();
         }
         for (Job job : reported) {
-            if (job.standing == Standing.UNCONFIRMED && leased.remove(job)) {
+            if ((job.standing == Standing.UNCONFIRMED || job.search != null) && leased.remove(job)) {
                 // It may have spent its lease in a buffer.
                 lease(job);
             } else {
@@ -759,6 +780,7 @@ final class Jobs implements Kind {
     }
 
     private void lease(Job job) {
+        job.search = null;
         job.time = table.nowNanos();
         save(job, State.LEASED);
         leased.add(job);
@@ -776,24 +798,43 @@ final class Jobs implements Kind {
         return job.time + Math.max(leaseNanos, TimeUnit.MILLISECONDS.toNanos(job.toldLeaseMillis));
     }
 
-    /** Such a retry keeps its lease. If it were given again, the buffer in which it waits would fill with dead tickets. */
-    private boolean isOnItsWay(Job job) {
-        return job.standing == Standing.UNCLAIMED
-                && table.store.hasConfirmingTakes()
-                && trail.hasSureWay()
-                && job.doubts == trail.doubts();
+    /**
+     * A retry that can get to a port at which takes confirm counts only on evidence: {@code result} has had its ticket, or only other takes have
+     * got it. While it may lie in a buffer it keeps its lease, or that would fill with dead tickets. Returns false while the job is on disk.
+     */
+    private boolean endLease(Job job) {
+        if (job.standing != Standing.UNCLAIMED) {
+            return expire(job, job.standing != Standing.UNCONFIRMED);
+        }
+        RetrySearch search = job.search != null
+                ? job.search
+                : new RetrySearch(trail, table.store, new JobResult.Ticket(job.id, job.serial));
+        if (job.search == null || search.fate() == RetrySearch.Fate.OPEN) {
+            Value value = valueOf(job);
+            if (value == null) {
+                return false;
+            }
+            search.look(workOf(job, job.attempts, value).close().join());
+        }
+        if (search.fate() == RetrySearch.Fate.OPEN) {
+            leased.remove(job);
+            lease(job);
+        }
+        job.search = search;
+        return search.fate() == RetrySearch.Fate.OPEN || expire(job, search.fate() == RetrySearch.Fate.BARRED);
     }
 
     /** Returns false while what is to leave is on disk. */
-    private boolean expire(Job job) {
-        boolean mayGoUntold = table.store.hasConfirmingTakes() && job.doubts != trail.doubts();
-        if (job.standing.counts(mayGoUntold)) {
-            return fail(job, EXPIRED, 0, maySpareRetries);
+    private boolean expire(Job job, boolean counts) {
+        if (!counts) {
+            table.part.context.count(Counter.UNCOUNTED_RETRIES);
+            job.attempts--;
+            requeue(job, 0, true);
+            save(job, State.WAITING);
+        } else if (!fail(job, EXPIRED, 0, maySpareRetries)) {
+            return false;
         }
-        table.part.context.count(Counter.UNCOUNTED_RETRIES);
-        job.attempts--;
-        requeue(job, 0, true);
-        save(job, State.WAITING);
+        table.expiredLeases++;
         return true;
     }
 
@@ -802,6 +843,7 @@ final class Jobs implements Kind {
         job.time = table.nowNanos() + pauseNanos;
         job.pauseNanos = pauseNanos;
         job.serial = lapsed ? LAPSED : 0;
+        job.search = null;
         (pauseNanos == 0 ? ready : postponed).add(job);
     }
 
@@ -831,6 +873,7 @@ final class Jobs implements Kind {
 
     private void finish(Job job, int exit, JsonText output) {
         leased.remove(job);
+        job.search = null;
         table.recall(table.row(job.id));
         Line line = job.line;
         unfinished.remove(line.unfinished.remove().id);

@@ -14,6 +14,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.proto.Messages.RetryAnswer;
 import dev.tidelock.engine.store.ClockReadings;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -161,9 +162,25 @@ public final class KeyedBuffer extends Region {
         }
     }
 
-    /** For a jobs: a take has got that retry, or without one, a client has come to take. */
-    public void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {
+    /** For a jobs: a take has got that retry. */
+    public void noteTake(JobResult.Ticket retry, boolean confirms) {
         kind.noteTake(retry, confirms);
+        noteReport();
+    }
+
+    /** For a jobs: a client that confirms has come to that port of its trail. */
+    public void noteConfirmingPort(String port) {
+        kind.noteConfirmingPort(port);
+        noteReport();
+    }
+
+    /** For a jobs: see {@link WorkTrail#ask}. */
+    public void noteAnswer(RetryAnswer answer) {
+        kind.noteAnswer(answer);
+        noteReport();
+    }
+
+    private void noteReport() {
         if (part.isRunning()) {
             noteWork();
         }

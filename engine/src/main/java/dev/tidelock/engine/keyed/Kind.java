@@ -4,6 +4,7 @@ import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.engine.end.Dispenser;
+import dev.tidelock.engine.proto.Messages.RetryAnswer;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
@@ -43,7 +44,13 @@ interface Kind {
     default void used(int end, long stepId, @Nullable Value item) {}
 
     /** See {@link KeyedBuffer#noteTake}. It must write nothing here. */
-    default void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {}
+    default void noteTake(JobResult.Ticket retry, boolean confirms) {}
+
+    /** Likewise. */
+    default void noteConfirmingPort(String port) {}
+
+    /** Likewise. */
+    default void noteAnswer(RetryAnswer answer) {}
 
     /** See {@link Coupling#expect}. */
     default void expect(int input, Value item, int change) {}

@@ -16,7 +16,7 @@ enum Standing {
     UNCONFIRMED,
     /** Only takes that do not confirm are known to have got it. */
     DELIVERED,
-    /** No port has told of it: it lies in a buffer, a channel has dropped it, or a fault has lost the word. */
+    /** No port has told of it: it lies in a buffer, a channel has dropped it, or a fault has lost the word. See {@link RetrySearch}. */
     UNCLAIMED;
 
     /** Rows store the codes. */
@@ -25,10 +25,5 @@ enum Standing {
     Standing after(boolean takeConfirms) {
         Standing told = takeConfirms ? UNCONFIRMED : DELIVERED;
         return compareTo(told) < 0 ? this : told;
-    }
-
-    /** @param mayGoUntold whether a take that confirms may get it, or have got it, with no word of that yet */
-    boolean counts(boolean mayGoUntold) {
-        return this == UNCLAIMED ? !mayGoUntold : this != UNCONFIRMED;
     }
 }

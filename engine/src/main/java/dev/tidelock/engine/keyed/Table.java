@@ -182,9 +182,9 @@ final class Table {
         write(new Effect.DropRow(face, id));
     }
 
-    void noteConfirmingTakes() {
-        if (!store.hasConfirmingTakes()) {
-            part.write(new Effect.ConfirmingTakes(face));
+    void noteConfirmingPort(String port) {
+        if (!store.confirmingPorts().contains(port)) {
+            part.write(new Effect.ConfirmingPort(face, port));
         }
     }
 

@@ -1,12 +1,14 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.RetryQuery;
+import org.jspecify.annotations.Nullable;
+
 /** The ways from a {@code jobs} to the ports that its work can get to. Those {@linkplain KeyedBuffer#noteTake report} their takes. */
 public interface WorkTrail {
-    /** Whether some way is known to bring every job, unchanged, to a take. A job that no port has told of is then still on its way. */
-    boolean hasSureWay();
-
-    /** It rises whenever a take that confirms may have got a job without telling: a link has failed, or an item had no ticket. */
-    long doubts();
+    /** Null if the query is for another part, which may {@linkplain KeyedBuffer#noteAnswer answer} later. */
+    @Nullable
+    RetryAnswer ask(RetryQuery.Builder query);
 
     /** Has the ports of other parts report too. */
     void layAfar();

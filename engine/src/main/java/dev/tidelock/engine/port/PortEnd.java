@@ -65,7 +65,7 @@ public final class PortEnd extends OwnEnd {
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
 
-    public final TakeWatchers takeWatchers = new TakeWatchers();
+    public final TakeWatchers takeWatchers = new TakeWatchers(definition.name());
 
     /** Null unless each client here gets items of its own. */
     public @Nullable Dispenser dispenser;

@@ -5,7 +5,7 @@ import dev.tidelock.model.Value;
 /** Hears what happens at a port that a {@code jobs} may give work to. */
 public interface TakeWatcher {
     /** A client that confirms its retries has come, for the first time under this leader. */
-    void noteConfirmingClient();
+    void noteConfirmingClient(String port);
 
     void noteTaken(Value item, boolean confirms);
 }

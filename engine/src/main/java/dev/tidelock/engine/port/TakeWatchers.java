@@ -7,19 +7,29 @@ import java.util.List;
 /** Those who watch one port's takes. */
 public final class TakeWatchers {
     private final List<TakeWatcher> watchers = new ArrayList<>(0);
+    private final String port;
     private boolean hadConfirmingClient;
+
+    TakeWatchers(String port) {
+        this.port = port;
+    }
 
     public void add(TakeWatcher watcher) {
         watchers.add(watcher);
         if (hadConfirmingClient) {
-            watcher.noteConfirmingClient();
+            watcher.noteConfirmingClient(port);
         }
+    }
+
+    /** Under this leader. */
+    public boolean hadConfirmingClient() {
+        return hadConfirmingClient;
     }
 
     void noteConfirmingClient() {
         if (!hadConfirmingClient) {
             hadConfirmingClient = true;
-            watchers.forEach(TakeWatcher::noteConfirmingClient);
+            watchers.forEach(watcher -> watcher.noteConfirmingClient(port));
         }
     }
 

@@ -291,9 +291,6 @@ final class AssembledPart {
 
     void lose(int neighbour) {
         cutRegions().forEach(region -> region.negotiation().lose(neighbour));
-        if (trails != null) {
-            trails.lose(neighbour);
-        }
     }
 
     /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
@@ -328,6 +325,8 @@ final class AssembledPart {
             case REVISION -> live.revisions.receive(neighbour, message.getRevision());
             case WORK_TRAIL -> trails().receive(message.getWorkTrail());
             case WORK_REPORT -> trails().receive(message.getWorkReport());
+            case RETRY_QUERY -> trails().receive(message.getRetryQuery());
+            case RETRY_ANSWER -> trails().receive(message.getRetryAnswer());
             case BODY_NOT_SET -> {}
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());

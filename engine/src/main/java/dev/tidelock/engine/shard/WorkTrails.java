@@ -3,31 +3,39 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.cel.JobResult.Ticket;
+import dev.tidelock.engine.buffer.Walk;
 import dev.tidelock.engine.buffer.Ways;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.keyed.WorkTrail;
 import dev.tidelock.engine.link.Urgency;
+import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.port.TakeWatcher;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.RetryQuery;
 import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.model.Value;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each {@code jobs} which kind of take has got its retries, whatever lies between. The buffer lays a <i>trail</i> along all ways
  * that its work can go, from part to part. The ports that it reaches report back along it.
  *
- * <p>No part of it is saved: a trail is laid again to a neighbour that has a new leader, and the buffer hears that reports may be lost.
+ * <p>No part of it is saved: a trail is laid again to a neighbour that has a new leader. A report that a fault loses makes a retry free at worst.
  */
 final class WorkTrails {
+    /** A larger item is not sent with a query, so the filters of other parts are taken to pass it. */
+    private static final int MOST_QUERY_BYTES = 16 << 10;
+
     private final LivePart part;
     private final Map<String, PortEnd> ports;
     private final Map<String, KeyedBuffer> keyed;
@@ -44,62 +52,122 @@ final class WorkTrails {
     /** For a buffer of this part. */
     WorkTrail begin(String jobs) {
         Trail trail = trail(jobs, List.of());
-        trail.extend(ways.behind(jobs), true);
+        trail.extend(ways.behind(jobs));
         return trail;
     }
 
     void greet(int neighbour) {
         for (Trail trail : trails.values()) {
-            trail.crossings.keySet().stream()
-                    .filter(way -> way.neighbour() == neighbour)
-                    .forEach(trail::lay);
+            trail.crossings.stream().filter(way -> way.neighbour() == neighbour).forEach(trail::lay);
             if (trail.route.contains(neighbour)) {
-                trail.repeatFacts();
-            }
-        }
-        lose(neighbour);
-    }
-
-    void lose(int neighbour) {
-        for (Trail trail : trails.values()) {
-            if (trail.crossings.keySet().stream().anyMatch(way -> way.neighbour() == neighbour)) {
-                trail.tell(WorkReport.Kind.DOUBT);
+                trail.repeatConfirmingPorts();
             }
         }
     }
 
     void receive(Messages.WorkTrail message) {
         Trail trail = trail(message.getJobs(), message.getRouteList());
-        trail.extend(ways.shared(message.getCrossing()), message.getSure());
-        trail.repeatFacts();
+        trail.extend(ways.shared(message.getCrossing()));
+        trail.repeatConfirmingPorts();
     }
 
     void receive(WorkReport report) {
         Trail trail = trails.get(report.getJobs());
-        WorkReport.Kind kind = report.getKind();
-        if (trail != null && (kind == WorkReport.Kind.CONFIRMING_CLIENT || kind == WorkReport.Kind.SURE_WAY)) {
-            trail.facts.add(kind);
+        boolean isOfPort = report.getKind() == WorkReport.Kind.CONFIRMING_CLIENT;
+        if (trail != null && isOfPort) {
+            trail.confirmingPorts.add(report.getPort());
         }
-        List<Integer> route = report.getRouteList();
-        int place = route.indexOf(part.store.part().shard());
-        if (place > 0) {
-            part.send(route.get(place - 1), Messages.Message.newBuilder().setWorkReport(report), Urgency.NOW);
-        } else if (kind == WorkReport.Kind.DOUBT) {
-            requireNonNull(trail).doubts++;
-        } else if (kind != WorkReport.Kind.SURE_WAY) {
-            Ticket retry =
-                    kind == WorkReport.Kind.CONFIRMING_CLIENT ? null : new Ticket(report.getJob(), report.getSerial());
-            requireNonNull(keyed.get(report.getJobs())).noteTake(retry, kind != WorkReport.Kind.PLAIN_TAKE);
+        if (pass(report.getRouteList(), -1, Messages.Message.newBuilder().setWorkReport(report))) {
+            return;
+        }
+        KeyedBuffer jobs = requireNonNull(keyed.get(report.getJobs()));
+        if (isOfPort) {
+            jobs.noteConfirmingPort(report.getPort());
+        } else {
+            jobs.noteTake(
+                    new Ticket(report.getJob(), report.getSerial()),
+                    report.getKind() == WorkReport.Kind.CONFIRMING_TAKE);
         }
     }
 
+    void receive(RetryQuery query) {
+        RetryAnswer answer = ask(query);
+        if (answer != null) {
+            receive(answer);
+        }
+    }
+
+    void receive(RetryAnswer answer) {
+        if (!pass(
+                answer.getQuery().getRouteList(),
+                -1,
+                Messages.Message.newBuilder().setRetryAnswer(answer))) {
+            requireNonNull(keyed.get(answer.getQuery().getJobs())).noteAnswer(answer);
+        }
+    }
+
+    /** Sends the message one part on or back. Returns false if the route ends here. */
+    private boolean pass(List<Integer> route, int direction, Messages.Message.Builder message) {
+        int next = route.indexOf(part.store.part().shard()) + direction;
+        if (next >= 0 && next < route.size()) {
+            part.send(route.get(next), message, Urgency.NOW);
+            return true;
+        }
+        return false;
+    }
+
+    /** Null if it is for another part. */
+    private @Nullable RetryAnswer ask(RetryQuery query) {
+        if (pass(query.getRouteList(), 1, Messages.Message.newBuilder().setRetryQuery(query))) {
+            return null;
+        }
+        Map<String, Long> marks = new LinkedHashMap<>(query.getMarksMap());
+        Walk walk = new Walk(
+                part.store,
+                marks,
+                query.getCrossing().isEmpty() ? ways.behind(query.getJobs()) : ways.shared(query.getCrossing()),
+                new Walk.Arrival(query.hasItem() ? Wire.value(query.getItem()) : null, query.getClear()));
+        RetryAnswer.Builder answer = RetryAnswer.newBuilder()
+                .setQuery(query.toBuilder().clearItem().clearMarks())
+                .setKnewItem(query.hasItem())
+                .putAllMarks(marks);
+        walk.arrivals().forEach((place, arrival) -> {
+            place.takePorts().forEach(port -> answer.addPorts(describe(port, arrival)));
+            place.crossings().forEach(way -> answer.addOnward(onward(query, way, arrival)));
+        });
+        return answer.build();
+    }
+
+    private RetryAnswer.Port.Builder describe(String name, Walk.Arrival arrival) {
+        PortEnd port = requireNonNull(ports.get(name));
+        Value item = arrival.item();
+        return RetryAnswer.Port.newBuilder()
+                .setName(name)
+                .setConfirming(port.takeWatchers.hadConfirmingClient())
+                .setClear(arrival.clear())
+                .setAwaited(arrival.clear()
+                        && port.lanes().stream().anyMatch(lane -> lane.limit() > lane.position())
+                        && (item == null || !Ticket.allIn(item).isEmpty()));
+    }
+
+    private static RetryQuery.Builder onward(RetryQuery query, Ways.Crossing way, Walk.Arrival arrival) {
+        RetryQuery.Builder next = RetryQuery.newBuilder()
+                .addAllRoute(routeTo(way.neighbour(), query.getRouteList()))
+                .setCrossing(way.name())
+                .setClear(arrival.clear());
+        Value item = arrival.item();
+        return item == null || item.size() > MOST_QUERY_BYTES ? next : next.setItem(Wire.item(item));
+    }
+
     /** Ways may come back to a part, but a route names none twice. */
+    private static List<Integer> routeTo(int shard, List<Integer> routeBefore) {
+        return Stream.concat(routeBefore.stream().takeWhile(earlier -> earlier != shard), Stream.of(shard))
+                .toList();
+    }
+
     private Trail trail(String jobs, List<Integer> routeHere) {
-        int self = part.store.part().shard();
-        List<Integer> route = new ArrayList<>(
-                routeHere.stream().takeWhile(earlier -> earlier != self).toList());
-        route.add(self);
-        return trails.computeIfAbsent(jobs, _ -> new Trail(jobs, route));
+        return trails.computeIfAbsent(
+                jobs, _ -> new Trail(jobs, routeTo(part.store.part().shard(), routeHere)));
     }
 
     private final class Trail implements WorkTrail, TakeWatcher {
@@ -109,15 +177,10 @@ final class WorkTrails {
         private final List<Integer> route;
 
         private final Set<Ways.Place> reached = new HashSet<>();
-        private final Set<Ways.Place> surelyReached = new HashSet<>();
+        private final Set<Ways.Crossing> crossings = new LinkedHashSet<>(0);
 
-        /** With whether every job comes there. */
-        private final Map<Ways.Crossing, Boolean> crossings = new LinkedHashMap<>(0);
-
-        /** The reports that stay true, from here or further on. */
-        private final Set<WorkReport.Kind> facts = EnumSet.noneOf(WorkReport.Kind.class);
-
-        private long doubts;
+        /** Here or further on. */
+        private final Set<String> confirmingPorts = new LinkedHashSet<>(0);
 
         /** Only its buffer knows when the other parts can read of it. */
         private boolean goesAfar;
@@ -129,24 +192,22 @@ final class WorkTrails {
         }
 
         @Override
-        public boolean hasSureWay() {
-            return facts.contains(WorkReport.Kind.SURE_WAY);
-        }
-
-        @Override
-        public long doubts() {
-            return doubts;
+        public @Nullable RetryAnswer ask(RetryQuery.Builder query) {
+            if (query.getRouteCount() == 0) {
+                query.addAllRoute(route);
+            }
+            return WorkTrails.this.ask(query.setJobs(jobs).build());
         }
 
         @Override
         public void layAfar() {
             goesAfar = true;
-            crossings.keySet().forEach(this::lay);
+            crossings.forEach(this::lay);
         }
 
         @Override
-        public void noteConfirmingClient() {
-            tell(WorkReport.Kind.CONFIRMING_CLIENT);
+        public void noteConfirmingClient(String port) {
+            receive(report(WorkReport.Kind.CONFIRMING_CLIENT).setPort(port).build());
         }
 
         @Override
@@ -154,11 +215,7 @@ final class WorkTrails {
             if (Ticket.isOfFirstAttempt(item)) {
                 return;
             }
-            List<Ticket> tickets = Ticket.allIn(item);
-            if (tickets.isEmpty() && confirms) {
-                tell(WorkReport.Kind.DOUBT);
-            }
-            for (Ticket ticket : tickets) {
+            for (Ticket ticket : Ticket.allIn(item)) {
                 receive(report(confirms ? WorkReport.Kind.CONFIRMING_TAKE : WorkReport.Kind.PLAIN_TAKE)
                         .setJob(ticket.job())
                         .setSerial(ticket.serial())
@@ -166,26 +223,14 @@ final class WorkTrails {
             }
         }
 
-        void extend(Ways.Place from, boolean sure) {
+        void extend(Ways.Place from) {
             for (Ways.Place place : ways.follow(from, reached)) {
                 place.takePorts()
                         .forEach(port ->
                                 requireNonNull(ports.get(port)).takeWatchers.add(this));
-                place.crossings().forEach(way -> cross(way, false));
+                crossings.addAll(place.crossings());
+                place.crossings().forEach(this::lay);
             }
-            for (Ways.Place place : sure ? ways.followSurely(from, surelyReached) : List.<Ways.Place>of()) {
-                if (place.takePorts().stream()
-                        .anyMatch(port ->
-                                !requireNonNull(ports.get(port)).definition.lossy())) {
-                    tell(WorkReport.Kind.SURE_WAY);
-                }
-                place.crossings().forEach(way -> cross(way, true));
-            }
-        }
-
-        private void cross(Ways.Crossing way, boolean sure) {
-            crossings.put(way, sure);
-            lay(way);
         }
 
         void lay(Ways.Crossing way) {
@@ -193,18 +238,13 @@ final class WorkTrails {
                 Messages.WorkTrail.Builder trail = Messages.WorkTrail.newBuilder()
                         .setJobs(jobs)
                         .addAllRoute(route)
-                        .setCrossing(way.name())
-                        .setSure(crossings.getOrDefault(way, false));
+                        .setCrossing(way.name());
                 part.send(way.neighbour(), Messages.Message.newBuilder().setWorkTrail(trail), Urgency.NOW);
             }
         }
 
-        void repeatFacts() {
-            List.copyOf(facts).forEach(this::tell);
-        }
-
-        void tell(WorkReport.Kind kind) {
-            receive(report(kind).build());
+        void repeatConfirmingPorts() {
+            List.copyOf(confirmingPorts).forEach(this::noteConfirmingClient);
         }
 
         private WorkReport.Builder report(WorkReport.Kind kind) {

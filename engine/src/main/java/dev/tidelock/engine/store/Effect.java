@@ -348,8 +348,8 @@ public sealed interface Effect {
      */
     record Arrears(int end, ImmutableSortedMap<Long, Long> nanos) implements OnTable {}
 
-    /** A take that confirms its retries has come for the work of this jobs. Only from level 3 on. */
-    record ConfirmingTakes(int end) implements OnTable {}
+    /** A take that confirms its retries has come to that port, which the work of this jobs can get to. Only from level 3 on. */
+    record ConfirmingPort(int end, String port) implements OnTable {}
 
     /** The groups that wait at this join's {@code late} have so many items besides their first. Only from level 3 on. */
     record LateItems(int end, long further) implements OnTable {}

@@ -85,7 +85,7 @@ public final class Format {
     // From level 3 on.
     static final int AWAIT_WITH_OPTIONS = 90;
     static final int SAVE_FOR_SUCCESSOR = 91;
-    static final int CONFIRMING_TAKES = 95;
+    static final int CONFIRMING_PORT = 95;
     static final int LATE_ITEMS = 96;
     static final int AWAITED = 105;
     static final int PARKED = 106;

@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
 import dev.tidelock.model.Buffer;
@@ -64,7 +65,7 @@ public final class KeyedStore {
     private TableRows rows = new TableRows();
     private Effect.Tally tally;
     private ImmutableSortedMap<Long, Long> arrearsNanos = ImmutableSortedMap.of();
-    private boolean hasConfirmingTakes;
+    private ImmutableSet<String> confirmingPorts = ImmutableSet.of();
     private long furtherLateItems;
     private long rowHeapBytes;
     private long bareRowBytes;
@@ -105,9 +106,9 @@ public final class KeyedStore {
         return arrearsNanos;
     }
 
-    /** See {@link Effect.ConfirmingTakes}. */
-    public boolean hasConfirmingTakes() {
-        return hasConfirmingTakes;
+    /** See {@link Effect.ConfirmingPort}. */
+    public ImmutableSet<String> confirmingPorts() {
+        return confirmingPorts;
     }
 
     /** See {@link Effect.LateItems}. */
@@ -238,9 +239,7 @@ public final class KeyedStore {
         if (!arrearsNanos.isEmpty()) {
             out.accept(new Effect.Arrears(face, arrearsNanos));
         }
-        if (hasConfirmingTakes) {
-            out.accept(new Effect.ConfirmingTakes(face));
-        }
+        confirmingPorts.forEach(port -> out.accept(new Effect.ConfirmingPort(face, port)));
         if (furtherLateItems > 0) {
             out.accept(new Effect.LateItems(face, furtherLateItems));
         }
@@ -258,7 +257,11 @@ public final class KeyedStore {
     void apply(Effect.OnTable effect) {
         switch (effect) {
             case Effect.Tally next -> tally = next;
-            case Effect.ConfirmingTakes _ -> hasConfirmingTakes = true;
+            case Effect.ConfirmingPort(int _, String port) ->
+                confirmingPorts = ImmutableSet.<String>builder()
+                        .addAll(confirmingPorts)
+                        .add(port)
+                        .build();
             case Effect.LateItems late -> furtherLateItems = late.further();
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));

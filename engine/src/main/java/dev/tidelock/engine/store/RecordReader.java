@@ -148,7 +148,7 @@ public final class RecordReader {
             case Format.DROP_ARRIVALS -> new Effect.DropArrivals(end(), small());
             case Format.ARREARS ->
                 new Effect.Arrears(end(), ImmutableSortedMap.copyOf(list(() -> Map.entry(number(), number()))));
-            case Format.CONFIRMING_TAKES -> new Effect.ConfirmingTakes(end());
+            case Format.CONFIRMING_PORT -> new Effect.ConfirmingPort(end(), in.readString());
             case Format.LATE_ITEMS -> new Effect.LateItems(end(), number());
             case Format.TALLY -> new Effect.Tally(end(), number(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());

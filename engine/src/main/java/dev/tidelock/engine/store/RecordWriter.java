@@ -177,7 +177,10 @@ public final class RecordWriter {
             case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());
             case Effect.Arrival arrival -> numbers(Format.ARRIVAL, arrival.end(), arrival.input());
             case Effect.DropArrivals drop -> numbers(Format.DROP_ARRIVALS, drop.end(), drop.kept());
-            case Effect.ConfirmingTakes takes -> numbers(Format.CONFIRMING_TAKES, takes.end());
+            case Effect.ConfirmingPort(int end, String port) -> {
+                numbers(Format.CONFIRMING_PORT, end);
+                out.writeStringNoTag(port);
+            }
             case Effect.LateItems late -> numbers(Format.LATE_ITEMS, late.end(), late.further());
             case Effect.Tally tally ->
                 numbers(Format.TALLY, tally.end(), tally.timeNanos(), tally.surplus(), tally.cursor());

@@ -150,7 +150,7 @@ class StoredFormatsTest {
                                         1, 0, 11, 11, new Effect.Terms(5, 0, null, new Bearer(1, 7), true, true)),
                                 new Effect.SaveForSuccessor(List.of("out")),
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
-                                new Effect.ConfirmingTakes(1),
+                                new Effect.ConfirmingPort(1, "work"),
                                 new Effect.LateItems(1, 5),
                                 new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2),

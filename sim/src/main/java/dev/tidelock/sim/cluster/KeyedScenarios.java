@@ -3,6 +3,8 @@ package dev.tidelock.sim.cluster;
 import dev.tidelock.model.Connector;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Connectors with a delay, a join or jobs, for {@link Simulation#runKeyed}. Their times and capacities are drawn so that all of them matter. */
 final class KeyedScenarios {
@@ -30,7 +32,44 @@ final class KeyedScenarios {
                     + " lossy(w, u) fifo<4>(u, v) syncdrain(v, go) WORKER(v, r) }",
             "(in, lo, work, out, failed) { jobs<ORDER, TIME, 2, K>(in, w, r, out, failed) prioritymerger(w, lo, work) fifo<9>(w, v) WORKER(v, r) }");
 
+    /** No reader of this port comes at the end, so what lies before it must hold nothing up. */
+    static final String UNREAD_PORT = "unread";
+
+    /** From a jobs' {@code w} to its workers' port. */
+    private static final List<String> WAYS_TO_WORK = List.of(
+            "fifo<9>(w, work)",
+            "fifo<9>(w, y) transformer<\"value\">(y, work)",
+            "fifo1(w, x) transformer<\"[value]\">(x, y) delay<\"40ms\", 3>(y, work)",
+            "fifo<3>(w, y) filter<\"value.job % 3 != value.attempt % 3\">(y, work)",
+            "filter<\"value.job % 3 == 0\">(w, x) fifo<2>(x, work) filter<\"value.job % 3 == 1\">(w, y) fifo<2>(y, other)",
+            "lossy(w, y) fifo<2>(y, work)",
+            "lossy(w, work) fifo<100000>(w, unread)",
+            "fifo<4>(w, y) lossy(y, work) fifo<100000>(y, unread)");
+
     private KeyedScenarios() {}
+
+    /** A jobs whose retries may wait in buffers or be dropped. In half of them nothing ever answers. */
+    static Connector drawWayToWork(SplittableRandom random) {
+        String way = pick(random, WAYS_TO_WORK);
+        String ports = Stream.of("other", UNREAD_PORT)
+                .filter(way::contains)
+                .map(port -> ", " + port)
+                .collect(Collectors.joining());
+        String answers = pick(
+                random,
+                List.of(
+                        "filter<\"false\">(w, r)",
+                        "filter<\"value.job % 2 == 0\">(w, u) fifo<2>(u, v) " + WORKER + "(v, r)"));
+        return Scenario.compile("(in, work, out, failed%s) { jobs<%s, %s, %d, %d>(in, w, r, out, failed) %s %s }"
+                .formatted(
+                        ports,
+                        pick(random, List.of("\"\"", "\"value % 2\"")),
+                        pick(random, List.of("\"150ms\"", "\"600ms\"")),
+                        random.nextInt(2, 4),
+                        random.nextInt(1, 4),
+                        way,
+                        answers));
+    }
 
     static Connector draw(SplittableRandom random) {
         String shape = pick(random, SHAPES)

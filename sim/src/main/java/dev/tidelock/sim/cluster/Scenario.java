@@ -160,6 +160,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    static Scenario drawWayToWork(SplittableRandom random) {
+        Connector connector = KeyedScenarios.drawWayToWork(random);
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
     static Scenario drawMixed(SplittableRandom random) {
         Connector connector = RandomConnectors.generateMixed(random.nextLong());
         return new Scenario(connector, placeAtRandom(connector, 1, random));

@@ -9,6 +9,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.HistoryChecker;
+import dev.tidelock.verify.Outcome;
 import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.time.Duration;
@@ -32,6 +33,9 @@ public final class Simulation {
     /** Promise 5 gives a part 2 s to run again. */
     private static final long SETTLE_NANOS = 2 * SECOND;
 
+    /** While keyed buffers are drained, something must leave them within so many times {@link #SETTLE_NANOS}. */
+    private static final int MOST_FRUITLESS_DRAINS = 30;
+
     private static final int COSTLY_ITEM_BYTES = 600_000;
     private static final int LOOKS_AT_THE_BOUND = 300;
 
@@ -49,6 +53,8 @@ public final class Simulation {
 
     /** Whether readers alone can empty the connector's keyed buffers. In a random one, an output may lead nowhere. */
     private boolean drains = true;
+
+    private long spareWork = HistoryChecker.DEFAULT_SPARE_WORK;
 
     private Simulation(Scenario scenario, Pace pace, SplittableRandom random) {
         this.random = random;
@@ -97,14 +103,16 @@ public final class Simulation {
 
     /** As {@link #run}, on a connector with a delay, a join or jobs. In the end, readers that wait must get all that those hold. */
     public static Summary runKeyed(long seed) {
-        return run(
-                seed,
-                Pace.ERRATIC,
-                Scenario::drawKeyed,
-                simulation -> simulation.runWithFaults(
-                        seed % 4 == 0
-                                ? new Restorer(simulation.world, simulation.random.split(), true)::stop
-                                : () -> {}));
+        return run(seed, Pace.ERRATIC, Scenario::drawKeyed, simulation -> simulation.runWithRestores(seed));
+    }
+
+    /** As {@link #runKeyed}, on a jobs with buffers, filters or lossy channels before its workers. */
+    public static Summary runRetries(long seed) {
+        return run(seed, Pace.ERRATIC, Scenario::drawWayToWork, simulation -> {
+            // A search that is in doubt about leases behind a buffer seldom ends in any time.
+            simulation.spareWork = HistoryChecker.DEFAULT_SPARE_WORK / 50;
+            return simulation.runWithRestores(seed);
+        });
     }
 
     /**
@@ -294,6 +302,10 @@ public final class Simulation {
         return new Summary(world.network.digest(), true, world.counters());
     }
 
+    private Summary runWithRestores(long seed) {
+        return runWithFaults(seed % 4 == 0 ? new Restorer(world, random.split(), true)::stop : () -> {});
+    }
+
     private void checkBound(List<Set<Integer>> sides) {
         List<WaitBound> bounds =
                 sides.stream().map(side -> new WaitBound(world, side)).toList();
@@ -337,19 +349,28 @@ public final class Simulation {
     private void drainKeyedBuffers() {
         world.confirmingThirds = 0;
         Predicate<Client> confirms = client -> world.confirmingClients.contains(client.name());
-        for (long settled = -1; drains && heldInKeyedBuffers() > 0; ) {
+        Predicate<Client> reads = client ->
+                client.port.operation() == Operation.TAKE && !client.port.name().equals(KeyedScenarios.UNREAD_PORT);
+        long leastLeft = Long.MAX_VALUE;
+        int fruitless = 0;
+        for (long settled = -1, held; drains && (held = heldInKeyedBuffers()) > 0; ) {
+            // A put that had waited may take the place of an item that has left.
+            long left = held
+                    - world.history.stream()
+                            .filter(call -> call.op() == Operation.PUT && call.outcome() == Outcome.COMPLETED)
+                            .count();
+            fruitless = left < leastLeft ? 0 : fruitless + 1;
+            leastLeft = Math.min(leastLeft, left);
+            checkState(fruitless < MOST_FRUITLESS_DRAINS, "keyed buffers hold %s items for good", held);
             checkState(world.settled != settled, "a keyed buffer keeps items from readers that wait");
             settled = world.settled;
             world.clients.stream()
-                    .filter(client ->
-                            client.port.operation() == Operation.TAKE && (client.isAway() || confirms.test(client)))
+                    .filter(client -> reads.test(client) && (client.isAway() || confirms.test(client)))
                     .map(client -> client.port)
                     .distinct()
                     .toList()
                     .forEach(port -> world.clients.add(new Client(world, port, random.split())));
-            world.clients.stream()
-                    .filter(client -> client.port.operation() == Operation.TAKE && !confirms.test(client))
-                    .forEach(client -> client.issue(40));
+            world.clients.stream().filter(reads.and(confirms.negate())).forEach(client -> client.issue(40));
             world.clock.runFor(SETTLE_NANOS);
         }
     }
@@ -366,6 +387,7 @@ public final class Simulation {
     private Findings check(List<Call> history, Duration arrivalBound) {
         HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector()))
                 .fresh(true)
+                .spareWork(spareWork)
                 .arrivalBound(arrivalBound);
         history.forEach(
                 call -> checker.add(world.confirmingClients.contains(call.client()) ? call.confirming() : call));

@@ -74,6 +74,14 @@ class KeyedTest {
     }
 
     @Test
+    void alsoWithBuffersAndDropsBeforeTheWorkers() {
+        Seeds seeds = Seeds.run(Simulation::runRetries, 1, 16);
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isGreaterThan(1);
+        assertThat(seeds.totals().get("uncounted_retries")).isPositive();
+    }
+
+    @Test
     void aKeysHeldBackJobsLeaveTogetherThoughTheirOutletIsShortOfMemory() {
         Seeds seeds = Seeds.run(Simulation::runKeyed, 17993, 1);
         assertThat(seeds.failures()).isEmpty();

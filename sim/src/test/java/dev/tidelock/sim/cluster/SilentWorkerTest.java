@@ -21,8 +21,8 @@ class SilentWorkerTest {
     /** From the buffer's {@code w} to the port. */
     record Way(String channels, String placement) {
         String definition() {
-            return "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) "
-                    + channels + " }";
+            return "(in, work, result, out, failed" + (channels.contains("copy") ? ", copy" : "")
+                    + ") { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) " + channels + " }";
         }
 
         String shards() {
@@ -156,9 +156,26 @@ class SilentWorkerTest {
         assertThat(attempts(next)).containsExactly(2);
     }
 
-    @Test
-    void aRetryKeepsItsLeaseWhileItWaitsInABuffer() {
-        Lockstep cluster = new Way("fifo<9>(w, work)", "work=1").deploy();
+    static Stream<Way> bufferedWays() {
+        String same = "transformer<\"value\">";
+        return Stream.of(
+                new Way("fifo<9>(w, work)", "work=1"),
+                new Way("fifo<9>(w, y) " + same + "(y, work)", "y=0 work=0"),
+                new Way("filter<\"value.job == 1\">(w, m) fifo<9>(m, y) " + same + "(y, work)", "m=1 y=2 work=0"),
+                new Way("lossy(w, m) fifo<9>(m, work)", "m=0 work=1"),
+                new Way("fifo1(w, m) " + same + "(m, y) delay<\"5ms\", 9>(y, work)", "m=1 y=1 work=1"),
+                new Way("fifo<9>(w, work) lossy(w, copy)", "work=0 copy=1"),
+                new Way("fifo<9>(w, m) sync(m, work) filter<\"false\">(m, n) fifo1(n, m)", "m=1 n=2 work=1"),
+                new Way(
+                        "sync(w, j[1]) sync(w, j[2]) join<\"0\", \"1h\", 9>(j[1..2], g, copy)"
+                                + " transformer<\"value.items[0]\">(g, work)",
+                        "j[1]=0 j[2]=0 g=0 copy=0 work=1"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("bufferedWays")
+    void aRetryKeepsItsLeaseWhileItWaitsInABuffer(Way way) {
+        Lockstep cluster = way.deploy();
         Service worker = confirming(cluster, "slow");
         worker.take();
         putJob(cluster, 6950);
@@ -192,22 +209,125 @@ class SilentWorkerTest {
         return Stream.of(
                 new Way(filter + "(w, work)", "work=0"),
                 new Way("sync(w, m) " + filter + "(m, work)", "m=1 work=1"),
-                new Way("sync(w, m) lossy(m, work)", "m=1 work=2"),
+                new Way(filter + "(w, work) fifo<99>(w, copy)", "work=0 copy=1"),
+                new Way("transformer<\"[value]\">(w, m) filter<\"value[0].attempt == 1\">(m, work)", "m=1 work=2"),
                 new Way("fifo1(w, m) " + filter + "(m, n) fifo1(n, work)", "m=1 n=1 work=2"),
                 new Way("fifo1(w, m) transformer<\"value.absent\">(m, work)", "m=0 work=0"));
     }
 
     @ParameterizedTest
     @MethodSource("droppingWays")
-    void butOneThatAChannelDropsCounts(Way way) {
+    void butOneThatCanGetToNoSuchPortCounts(Way way) {
         Lockstep cluster = way.deploy();
-        Service idle = confirming(cluster, "idle");
-        if (!way.channels().contains("lossy")) {
-            idle.take();
-        }
-        putJob(cluster, 4000);
+        confirming(cluster, "idle").take();
+        putJob(cluster, 3100);
 
         assertThat(failures(cluster)).hasSize(1);
+    }
+
+    static Stream<Way> lossyWays() {
+        return Stream.of(
+                new Way("sync(w, m) lossy(m, work)", "m=1 work=2"),
+                new Way("lossy(w, work) fifo<99>(w, copy)", "work=0 copy=0"),
+                new Way("fifo1(w, m) lossy(m, work) fifo<99>(m, copy)", "m=1 work=2 copy=0"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("lossyWays")
+    void oneThatALossyDropsIsGivenAgainForFree(Way way) {
+        Lockstep cluster = way.deploy();
+        Service worker = confirming(cluster, "slow");
+        worker.take();
+        putJob(cluster, 6500);
+        worker.take();
+        cluster.run(1000);
+
+        assertThat(attempts(worker)).containsExactly(1, 2);
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource({"lossyWays", "bufferedWays"})
+    void whereNoTakeEverConfirmedARetryThatNobodyGetsCounts(Way way) {
+        Lockstep cluster = way.deploy();
+        putJob(cluster, 3100);
+
+        assertThat(failures(cluster)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("bufferedWays")
+    void aWaitingRetryOutlastsFailoversAndAChange(Way way) throws IOException {
+        Lockstep cluster = way.deploy();
+        confirming(cluster, "gone").take();
+        putJob(cluster, 2500);
+        for (int shard : List.copyOf(cluster.shards())) {
+            cluster.restart(shard);
+            cluster.run(2500);
+        }
+        cluster.change(way.definition().replace("3, 100", "3, 99"), way.shards())
+                .finish();
+        cluster.run(3500);
+        Service next = confirming(cluster, "next");
+        next.takeAll(9);
+        cluster.run(500);
+
+        assertThat(attempts(next)).containsExactly(2);
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @Test
+    void aDroppedRetryComesBackThoughItsBufferNeverEmpties() {
+        Lockstep cluster = new Way("lossy(w, m) fifo<3>(m, work) fifo<3>(copy, m)", "m=0 work=0 copy=0").deploy();
+        Service worker = confirming(cluster, "slow");
+        Service others = cluster.open("copy");
+        worker.take();
+        putJob(cluster, 100);
+        for (int turn = 0; turn < 3; turn++) {
+            others.put(Value.json("{}"));
+        }
+        cluster.run(2500);
+        for (int turn = 0; turn < 3; turn++) {
+            worker.take();
+            cluster.run(20);
+            if (turn == 0) {
+                others.put(Value.json("{}"));
+            }
+        }
+        cluster.run(1000);
+        worker.takeAll(2);
+        cluster.run(20);
+
+        assertThat(attempts(worker)).containsExactly(1, 0, 0, 0, 0, 2);
+    }
+
+    @Test
+    void aRetryInTheBufferOfWorkersThatHaveGoneIsGivenToOthers() {
+        Lockstep cluster = new Way("fifo1(w, work) lossy(w, copy)", "work=1 copy=0").deploy();
+        confirming(cluster, "gone").takeAll(1);
+        putJob(cluster, 2500);
+        Service other = cluster.open("copy");
+        other.take();
+        cluster.run(1000);
+        Service back = confirming(cluster, "back");
+        back.take();
+        cluster.run(50);
+
+        assertThat(attempts(other)).containsExactly(2);
+    }
+
+    @Test
+    void aFirstConfirmingTakeIsHeardOfThoughItsPortWasCutOff() {
+        Lockstep cluster = new Way("fifo<9>(w, work)", "work=1").deploy();
+        putJob(cluster, 1500);
+        cluster.host(1).delayed = true;
+        Service worker = confirming(cluster, "silent");
+        worker.takeAll(9);
+        cluster.run(4000);
+        cluster.host(1).delayed = false;
+        cluster.run(2500);
+
+        assertThat(attempts(worker)).startsWith(1, 2, 2).doesNotContain(3);
     }
 
     @Test
@@ -222,9 +342,7 @@ class SilentWorkerTest {
 
     @Test
     void aReaderOfCopiesMakesNoRetryCount() {
-        Lockstep cluster = new Lockstep(
-                DIRECT.definition().replace("(in, work,", "(in, copy, work,").replace(" }", " fifo1(w, copy) }"),
-                DIRECT.shards() + " copy=1");
+        Lockstep cluster = new Way("sync(w, work) fifo1(w, copy)", "work=0 copy=1").deploy();
         cluster.open("copy").takeAll(9);
         Service worker = confirming(cluster, "silent");
         worker.takeAll(4);

@@ -127,7 +127,7 @@ final class JobsModel extends KeyedModel {
         Entry job = requireNonNull(held.get(id));
         Lapse lapse =
                 job.ticket() != null && job.items().size() > 1 && !job.retry().confirmed()
-                        ? tickets.lapse(job.ticket(), work(job), job.dueNs())
+                        ? tickets.lapse(job.ticket(), job.dueNs())
                         : Lapse.COUNTS;
         Retry again = new Retry(job.retry().uncounted() + 1, false);
         Entry free = new Entry(job.key(), job.items(), INSIDE, 0, job.dueNs(), NEVER, null, again);

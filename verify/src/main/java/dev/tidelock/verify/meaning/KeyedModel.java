@@ -117,12 +117,12 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
         Value of(long id, Value job, int attempt, int uncounted);
 
         /** It depends on the takes that got the ticket. The lease ends no sooner than {@code dueNs}. */
-        default Lapse lapse(Value ticket, Value job, long dueNs) {
+        default Lapse lapse(Value ticket, long dueNs) {
             return Lapse.COUNTS;
         }
 
-        /** As {@link #MADE_UP}, where takes that confirm have got those tickets. */
-        static Tickets withConfirmingTakesOf(Set<Value> tickets) {
+        /** As {@link #MADE_UP}, where the retries with those tickets are free. */
+        static Tickets sparing(Set<Value> tickets) {
             return new Tickets() {
                 @Override
                 public Value of(long id, Value job, int attempt, int uncounted) {
@@ -130,7 +130,7 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
                 }
 
                 @Override
-                public Lapse lapse(Value ticket, Value job, long dueNs) {
+                public Lapse lapse(Value ticket, long dueNs) {
                     return tickets.contains(ticket) ? Lapse.IS_FREE : Lapse.COUNTS;
                 }
             };

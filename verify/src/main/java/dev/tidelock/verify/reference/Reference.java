@@ -55,13 +55,15 @@ public final class Reference {
         return timeouts(state, Set.of());
     }
 
-    /** The same, where takes that confirm have got those tickets. */
-    public List<State> timeouts(State state, Set<Value> confirmingTickets) {
+    /**
+     * The same, where the retries with those tickets are free unless {@code result} has had them. Such a retry can get to a port at which takes
+     * confirm, and one of those has got it, or no take at all.
+     */
+    public List<State> timeouts(State state, Set<Value> sparedTickets) {
         List<State> later = new ArrayList<>();
         state.keyed()
                 .forEach((channel, entries) -> KeyedModel.of(
-                                (Primitive.Keyed) wiring.primitive(channel),
-                                KeyedModel.Tickets.withConfirmingTakesOf(confirmingTickets))
+                                (Primitive.Keyed) wiring.primitive(channel), KeyedModel.Tickets.sparing(sparedTickets))
                         .timeouts(entries, Long.MAX_VALUE)
                         .forEach(change -> later.add(state.changed(channel, List.of(change)))));
         return later;

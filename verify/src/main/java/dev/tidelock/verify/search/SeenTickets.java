@@ -9,13 +9,14 @@ import dev.tidelock.verify.meaning.KeyedModel;
 import dev.tidelock.verify.meaning.KeyedModel.Lapse;
 import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The tickets that a history's takes show, by the job and the attempt that came with them. Others are made up. */
@@ -25,8 +26,8 @@ final class SeenTickets implements KeyedModel.Tickets {
 
     private final ListMultimap<Value, Op> takes = ArrayListMultimap.create();
 
-    /** By job: when a take that confirms first had it. */
-    private final Map<Long, Long> confirmingSinceNs = new HashMap<>();
+    /** By port: when a take that confirms first had a job there. */
+    private final Map<Integer, Long> confirmingSinceNs = new HashMap<>();
 
     private final Set<String> all = new HashSet<>();
     private final boolean anyConfirms;
@@ -38,12 +39,14 @@ final class SeenTickets implements KeyedModel.Tickets {
                 .filter(client -> !client.puts && wiring.has(Primitive.Jobs.class::isInstance))
                 .flatMap(client -> client.ops().stream())
                 .toList();
-        showsAllWork = showsAllWork(wiring);
         anyConfirms = asked.stream().anyMatch(take -> take.everConfirms);
         asked.stream()
                 .filter(Op::completed)
                 .sorted(Comparator.<Op>comparingLong(take -> take.answeredNs).thenComparingLong(take -> take.seq))
                 .forEach(this::learn);
+        showsAllWork = IntStream.range(0, wiring.channelCount())
+                .filter(channel -> wiring.primitive(channel) instanceof Primitive.Jobs)
+                .allMatch(jobs -> showsAllWork(wiring, wiring.node(wiring.outputs(jobs)[0])));
         areInOrder &= !anyConfirms || (asked.stream().noneMatch(Op::uncertain) && showsAllWork);
     }
 
@@ -63,15 +66,18 @@ final class SeenTickets implements KeyedModel.Tickets {
                 : MADE_UP.of(Values.key(job) >>> Byte.SIZE, job, attempt, uncounted);
     }
 
-    /** A buffer on another shard than the port may fail to hear who got a retry. It then goes by whether takes that confirm have come, and a channel may have dropped it. */
+    /** Beside takes that confirm, a retry is also free if a lossy has dropped it, or a fault has lost the word of another kind of take. */
     @Override
-    public Lapse lapse(Value ticket, Value job, long dueNs) {
+    public Lapse lapse(Value ticket, long dueNs) {
         if (!anyConfirms) {
             return Lapse.COUNTS;
         }
-        boolean confirms =
-                takes.containsKey(ticket) && takes.get(ticket).stream().allMatch(take -> take.alwaysConfirms);
-        return confirms && showsAllWork && confirmingSinceNs.getOrDefault(Values.key(job), Long.MAX_VALUE) <= dueNs
+        List<Op> got = takes.get(ticket);
+        return showsAllWork
+                        && got.stream().allMatch(take -> take.alwaysConfirms)
+                        && got.stream()
+                                .anyMatch(take ->
+                                        confirmingSinceNs.getOrDefault(take.client.port, Long.MAX_VALUE) <= dueNs)
                 ? Lapse.IS_FREE
                 : Lapse.EITHER;
     }
@@ -89,7 +95,7 @@ final class SeenTickets implements KeyedModel.Tickets {
                 }
                 takes.put(ticket, take);
                 if (take.alwaysConfirms) {
-                    confirmingSinceNs.putIfAbsent(job, take.answeredNs);
+                    confirmingSinceNs.putIfAbsent(take.client.port, take.answeredNs);
                 }
             }
         }
@@ -106,17 +112,22 @@ final class SeenTickets implements KeyedModel.Tickets {
         ofAttempt.add(ticket);
     }
 
-    /** Whether each step that gives out a job serves a take. */
-    private static boolean showsAllWork(Wiring wiring) {
-        return IntStream.range(0, wiring.channelCount())
-                .filter(channel -> wiring.primitive(channel) instanceof Primitive.Jobs)
-                .allMatch(jobs -> wiring
-                        .downstream(
-                                wiring.node(wiring.outputs(jobs)[0]),
-                                channel -> wiring.primitive(channel) instanceof Primitive.Sync
-                                        || wiring.primitive(channel) instanceof Primitive.PriorityMerger)
-                        .stream()
-                        .flatMap(node -> Arrays.stream(wiring.readers(node)))
-                        .anyMatch(wire -> wiring.wire(wire).channel() == Wiring.NONE));
+    /** Whether each step that gives out a job serves a take, or all jobs come in order to one port, which has shown every ticket that any has. */
+    private boolean showsAllWork(Wiring wiring, int work) {
+        IntPredicate passesAtOnce = channel -> wiring.primitive(channel) instanceof Primitive.Sync
+                || wiring.primitive(channel) instanceof Primitive.PriorityMerger;
+        BitSet atOnce = wiring.downstream(work, passesAtOnce);
+        BitSet inOrder = wiring.downstream(work, passesAtOnce.or(channel -> switch (wiring.primitive(channel)) {
+            case Primitive.Fifo _, Primitive.Delay _, Primitive.Transformer _ -> true;
+            default -> false;
+        }));
+        return IntStream.range(0, wiring.portCount())
+                .filter(port -> !wiring.isPut(port))
+                .anyMatch(port ->
+                        atOnce.get(wiring.portNode(port)) || (inOrder.get(wiring.portNode(port)) && hasShownAll(port)));
+    }
+
+    private boolean hasShownAll(int port) {
+        return takes.asMap().values().stream().allMatch(got -> got.stream().anyMatch(take -> take.client.port == port));
     }
 }
