@@ -27,6 +27,9 @@ final class Healing {
     private final Stage stage;
     private final World world;
 
+    /** A `recover` has ended with no answer, so only its repeat can tell what was lost. */
+    private boolean owesRepeat;
+
     Healing(Stage stage) {
         this.stage = stage;
         world = stage.world;
@@ -84,6 +87,9 @@ final class Healing {
                 .forEach(shard -> troubles.add("shard " + shard.id() + " has too many copies"));
         if (status.shards().isEmpty() || status.unconfirmed() || status.unavailable() + status.underReplicated() > 0) {
             troubles.add("some shards are missing, unconfirmed, unavailable or short of copies");
+        }
+        if (owesRepeat) {
+            troubles.add("`recover` is to be repeated");
         }
         if (stage.busy > 0) {
             troubles.add("a call is under way");
@@ -143,12 +149,12 @@ final class Healing {
     private String recover(Membership.Recover request) {
         stage.desk.killsNextServer = world.chance(0.5);
         Answer<Membership.Recovered> answer = stage.desk.ask(request.toString(), admin -> admin.recover(request));
+        owesRepeat = answer.isUnknown() || (owesRepeat && answer.isRefused());
         if (answer.reply().isPresent() && !stage.givenUp.isEmpty()) {
             stage.cluster.bringBack(stage.givenUp.removeFirst());
         }
         for (Tenant tenant : stage.tenants) {
-            tenant.damaged |= answer.isUnknown()
-                    || answer.reply()
+            tenant.damaged |= answer.reply()
                             .filter(reply -> reply.connectors().contains(tenant.name))
                             .isPresent();
         }
