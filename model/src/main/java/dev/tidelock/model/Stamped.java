@@ -24,7 +24,7 @@ public final class Stamped {
 
     private Stamped() {}
 
-    /** @param head see {@link #head} */
+    /** A stamped item, which begins with a {@link #head}. */
     public static Value of(ByteString head, long seq, long epochMillis, Value put) {
         return item(Bytes.concat(
                 head.toByteArray(),
