@@ -136,6 +136,7 @@ public final class ConnectorCheck {
             case Primitive.Join join ->
                 inputs == join.inputs() && inputs >= 1 && inputs <= ConnectorLimits.JOIN_INPUTS && outputs == 2;
             case Primitive.Jobs _ -> inputs == 2 && outputs == 3;
+            case Primitive.Mailbox _ -> inputs == 1 && outputs == 2;
             case Primitive.InletCheck _, Primitive.ResultCheck _ -> false;
             default -> inputs == 1 && outputs == 1;
         };
@@ -155,6 +156,12 @@ public final class ConnectorCheck {
             case Primitive.Jobs jobs -> {
                 require(jobs.tries() >= 1 && jobs.leaseMillis() >= 1, "a job needs a try and a lease");
                 checkKeyed(jobs, jobs.leaseMillis());
+            }
+            case Primitive.Mailbox mailbox -> {
+                require(
+                        !"".equals(mailbox.key()) && mailbox.places() >= 1,
+                        "a mailbox needs an expression and a place");
+                checkKeyed(mailbox, mailbox.millis());
             }
             case Primitive.Rules rules -> checkRules(rules, inputs, outputs);
             default -> {}

@@ -16,5 +16,8 @@ public final class ConnectorLimits {
     /** Of what a join or jobs makes of several items. Each input has an equal share. */
     public static final int COMBINED_BYTES = 16 << 20;
 
+    /** In characters. */
+    public static final int CLIENT_NAME = 256;
+
     private ConnectorLimits() {}
 }

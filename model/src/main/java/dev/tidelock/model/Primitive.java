@@ -147,6 +147,46 @@ public sealed interface Primitive {
         }
     }
 
+    /**
+     * Keeps each item for the client that its key names, for up to so long. One that finds so many {@code places} of its name full is
+     * unclaimed at once. It is never full itself.
+     */
+    record Mailbox(String key, long millis, int places) implements Keyed {
+        public static final int IN = 0;
+        public static final int OUT = 1;
+        public static final int UNCLAIMED = 2;
+
+        @Override
+        public int level() {
+            return 3;
+        }
+
+        @Override
+        public int capacity() {
+            return ConnectorLimits.FIFO_PLACES;
+        }
+
+        @Override
+        public boolean servesByName() {
+            return true;
+        }
+
+        @Override
+        public List<String> inputNames() {
+            return List.of("in");
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("out", "unclaimed");
+        }
+
+        @Override
+        public String source() {
+            return "mailbox<\"%s\", \"%s\", %s>".formatted(key, Times.format(millis), places);
+        }
+    }
+
     /** Passes an item that the buffer can use at that input, and fails like an expression on any other. Only plans have it. */
     record InletCheck(Keyed buffer, int input) implements Primitive {}
 

@@ -32,6 +32,8 @@ final class Builtins {
             case "delay" -> new Primitive.Delay(millis(instance, "time", 0), places(instance));
             case "join" -> join(instance, cel);
             case "jobs" -> jobs(instance, cel);
+            case "mailbox" ->
+                new Primitive.Mailbox(expression(instance, "to", cel), millis(instance, "time", 0), places(instance));
             case "fifofull" ->
                 new Primitive.Fifo(1, List.of(argument(instance, "v").toItem(use)));
             default -> throw new IllegalStateException("no primitive " + instance.component.name());

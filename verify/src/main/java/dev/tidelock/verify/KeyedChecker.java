@@ -220,6 +220,7 @@ public final class KeyedChecker {
                     case Primitive.Delay _ -> requireDue(count(0, decoder.apply(text)), answeredNs);
                     case Primitive.Join _ -> checkGroup(text, new Envelope(text, keyField), answeredNs);
                     case Primitive.Jobs jobs -> checkJob(text, new Envelope(text, keyField), jobs.tries());
+                    default -> throw new IllegalStateException("the clients of a port by name are checked apart");
                 }
             } catch (IOException e) {
                 require(false, CORRUPTED, "a value that is not JSON");

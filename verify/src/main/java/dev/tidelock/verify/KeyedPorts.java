@@ -23,7 +23,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
     static List<KeyedPorts> all(Wiring wiring) {
         List<KeyedPorts> all = new ArrayList<>();
         for (int channel = 0; channel < wiring.channelCount(); channel++) {
-            if (wiring.primitive(channel) instanceof Primitive.Keyed definition) {
+            if (wiring.primitive(channel) instanceof Primitive.Keyed definition && !definition.servesByName()) {
                 KeyedPorts ports = new KeyedPorts(definition, ArrayListMultimap.create(), new TreeMap<>());
                 int[] inputs = wiring.inputs(channel);
                 ports.countedInputs().forEach(input -> ports.findSources(wiring, wiring.wire(inputs[input])));
@@ -44,7 +44,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
     List<List<Integer>> exits() {
         return switch (definition) {
             case Primitive.Delay _ -> List.of(List.of(0));
-            case Primitive.Join _ -> List.of(List.of(0, 1));
+            case Primitive.Join _, Primitive.Mailbox _ -> List.of(List.of(0, 1));
             case Primitive.Jobs _ -> List.of(List.of(0), List.of(1, 2));
         };
     }
@@ -53,6 +53,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
         return switch (definition) {
             case Primitive.Delay delay -> delay.millis();
             case Primitive.Join join -> join.millis();
+            case Primitive.Mailbox mailbox -> mailbox.millis();
             case Primitive.Jobs jobs -> jobs.leaseMillis();
         };
     }

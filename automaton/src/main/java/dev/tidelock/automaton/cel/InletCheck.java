@@ -1,7 +1,9 @@
 package dev.tidelock.automaton.cel;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -15,6 +17,7 @@ public final class InletCheck {
     final boolean selective;
 
     private final boolean results;
+    private final boolean namesClients;
     private final int mostBytes;
     private final String source;
 
@@ -23,8 +26,18 @@ public final class InletCheck {
         results = buffer instanceof Primitive.Jobs && check.input() == Primitive.Jobs.RESULT;
         keys = results || buffer.key().isEmpty() ? null : new Keys(buffer.key());
         selective = buffer instanceof Primitive.Join;
+        namesClients = buffer instanceof Primitive.Mailbox;
         mostBytes = ConnectorLimits.COMBINED_BYTES / buffer.inputNames().size();
         source = buffer.source();
+    }
+
+    private static boolean isClientName(String key) {
+        int inQuotes = key.length() - 2;
+        return key.startsWith("\"")
+                && inQuotes > 0
+                && (inQuotes <= ConnectorLimits.CLIENT_NAME
+                        || Json.read(ByteString.copyFromUtf8(key), String.class).length()
+                                <= ConnectorLimits.CLIENT_NAME);
     }
 
     void require(Effort effort, Value item) throws ExpressionException {
@@ -36,7 +49,12 @@ public final class InletCheck {
                     source, "the item has " + item.size() + " bytes, and the limit is " + mostBytes);
         }
         if (keys != null) {
-            var _ = keys.of(effort, item);
+            String key = keys.of(effort, item);
+            if (namesClients && !isClientName(key)) {
+                throw new ExpressionException(
+                        keys.expression.text(),
+                        "a client's name must be a string of 1 to " + ConnectorLimits.CLIENT_NAME + " characters");
+            }
         } else if (results) {
             effort.read(item.size());
             try {

@@ -91,7 +91,8 @@ public final class Keys {
         };
     }
 
-    private static String quoted(String text) {
+    /** The key that is this string. */
+    public static String quoted(String text) {
         return text.chars().allMatch(each -> each >= ' ' && each <= '~' && each != '"' && each != '\\')
                 ? '"' + text + '"'
                 : Json.write(text).toStringUtf8();

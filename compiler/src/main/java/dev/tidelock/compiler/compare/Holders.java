@@ -309,7 +309,7 @@ final class Holders {
         connect(vertex, channel, true);
         keyedBuffers.put(vertex, keyed);
         combiners.set(vertex, channel.inputs().size() > 1);
-        choosers.set(vertex, keyed instanceof Primitive.Join);
+        choosers.set(vertex, keyed instanceof Primitive.Join || keyed instanceof Primitive.Mailbox);
         pairers.set(vertex, keyed instanceof Primitive.Join);
         if (!(keyed instanceof Primitive.Delay)) {
             judges.add(vertex);

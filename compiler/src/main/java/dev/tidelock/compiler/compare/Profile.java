@@ -73,6 +73,7 @@ record Profile(
             case null -> List.of();
             case Primitive.Delay delay -> List.of(delay.millis());
             case Primitive.Join join -> List.of(join.millis());
+            case Primitive.Mailbox mailbox -> List.of(mailbox.millis());
             case Primitive.Jobs jobs -> List.of(jobs.leaseMillis(), (long) jobs.tries());
         };
     }

@@ -33,6 +33,7 @@ interface Kind {
         return switch (table.store.definition) {
             case Primitive.Delay delay -> new Delay(delay, table);
             case Primitive.Join join -> new Join(join, table);
+            case Primitive.Mailbox mailbox -> new Mailbox(mailbox, table);
             case Primitive.Jobs jobs -> new Jobs(jobs, table, trail.get());
         };
     }

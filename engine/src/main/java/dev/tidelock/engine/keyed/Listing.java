@@ -72,7 +72,25 @@ final class Listing {
 
     /** Lists one item of a queue. */
     void add(Queue queue, long index, UnaryOperator<Value> show) {
-        queue.items.describe(0, index, index + 1).forEach(items -> add(items, item -> list(show.apply(item)), null));
+        add(queue, index, index + 1, show);
+    }
+
+    /** Lists a range of a queue. */
+    void add(Queue queue, long from, long to, UnaryOperator<Value> show) {
+        queue.items.describe(0, from, to).forEach(items -> add(items, shown(show), null));
+    }
+
+    /** Lists an item that is in the heap. */
+    void add(Value item, UnaryOperator<Value> show) {
+        add(new Effect.Append(0, item), shown(show), null);
+    }
+
+    private Consumer<Value> shown(UnaryOperator<Value> show) {
+        return item -> {
+            if (hasRoom()) {
+                list(show.apply(item));
+            }
+        };
     }
 
     /** Lists a row that has items. */

@@ -4,7 +4,6 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.KeyedStore;
-import dev.tidelock.engine.store.Ring;
 import dev.tidelock.engine.store.Segment;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Value;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Weighs a {@link Table}'s rows, and moves the items of the oldest to the private queue when there are many or memory is short. That queue goes to
  * disk like any other. It reads those back that the kind asks for, in batches and in any order.
  *
- * <p>The queue shrinks only at its front. So when most of it belongs to no row, the rows of its first half get their items again.
+ * <p>The queue shrinks only at its front. So when most of it belongs to no row, the rows of its first half get their items again,
+ * and the {@link QueuePager} copies the extents that lie there.
  */
 final class RowPager extends Occupant.Paged {
     /** Rows keep so many times a queue's head in the heap, and at most this part of their connector's limit. */
@@ -42,8 +42,8 @@ final class RowPager extends Occupant.Paged {
     private final Queue queue;
     private final Runnable wake;
 
-    /** By index in the queue. An item that no row has is a gap. */
-    private final Ring<Boolean> inUse;
+    /** The indexes in the queue of the rows' items. */
+    private final SparseIndexes inUse = new SparseIndexes();
 
     private final SortedSet<Long> wanted = new TreeSet<>();
     private Map<Long, Value> loaded = Map.of();
@@ -64,7 +64,7 @@ final class RowPager extends Occupant.Paged {
         this.store = table.store;
         this.queue = table.queues.getLast();
         this.wake = wake;
-        inUse = new Ring<>(queue.items.start());
+
         store.rows().stream().forEach(row -> setInUse(row, 0, true));
     }
 
@@ -103,7 +103,7 @@ final class RowPager extends Occupant.Paged {
 
     /** The row is about to lose its items from that one on. */
     void release(TableRow row, int first) {
-        setInUse(row, first, null);
+        setInUse(row, first, false);
     }
 
     @Override
@@ -123,6 +123,11 @@ final class RowPager extends Occupant.Paged {
             dropUnused();
             more |= compact();
         }
+        QueuePager ofQueues = table.queuePager();
+        if (ofQueues != null) {
+            more |= ofQueues.review(compactedBelow);
+            dropUnused();
+        }
         if (kindIsDone) {
             loaded = Map.of();
         }
@@ -139,12 +144,19 @@ final class RowPager extends Occupant.Paged {
 
     @Override
     public long evict() {
-        if (!isWorthEvicting()) {
-            return 0;
+        long bytes = 0;
+        if (isWorthEvicting()) {
+            evictedDownToBytes = store.heapItemBytes() / 2;
+            bytes = evictedDownToBytes;
         }
-        evictedDownToBytes = store.heapItemBytes() / 2;
-        wake.run();
-        return evictedDownToBytes;
+        QueuePager ofQueues = table.queuePager();
+        if (ofQueues != null && store.queues().looseHeapBytes() > store.rowHeapBytes() / LEAST_PART_EVICTED) {
+            bytes += ofQueues.evict();
+        }
+        if (bytes > 0) {
+            wake.run();
+        }
+        return bytes;
     }
 
     @Override
@@ -182,21 +194,25 @@ final class RowPager extends Occupant.Paged {
     }
 
     private void dropUnused() {
-        long first = inUse.start();
-        while (first < queue.items.end() && inUse.get(first) == null) {
-            first++;
-        }
-        inUse.dropBefore(first);
-        queue.dropBefore(first);
+        long first = Math.min(inUse.first(), queue.items.end());
+        var extents = store.queues().extents();
+        queue.dropBefore(
+                extents.isEmpty()
+                        ? first
+                        : Math.min(first, extents.iterator().next().start()));
     }
 
     private boolean compact() {
         if (compactedBelow <= queue.items.start()) {
-            if (queue.items.bytes() - 3 * store.pagedBytes() <= (queue.fillsDisk() ? 0 : keptBytes())) {
+            if (queue.items.bytes() - 3 * (store.pagedBytes() + store.queues().pagedBytes())
+                    <= (queue.fillsDisk() ? 0 : keptBytes())) {
                 return false;
             }
             compactedBelow = queue.items.end() - queue.items.size() / 2;
             nextToCompact = 0;
+        }
+        if (inUse.first() >= compactedBelow) {
+            return false;
         }
         boolean waits = reading || isBehind();
         TableRow row = waits ? null : store.rows().ceiling(nextToCompact);
@@ -228,7 +244,7 @@ final class RowPager extends Occupant.Paged {
         List<Long> onDisk = new ArrayList<>();
         List<ChunkIo.Place> places = new ArrayList<>();
         for (long index : indexes) {
-            if (inUse.get(index) == null || !table.part.isAlive()) {
+            if (!inUse.contains(index) || !table.part.isAlive()) {
                 continue;
             }
             Segment segment = queue.items.unloadedAt(index);
@@ -264,7 +280,7 @@ final class RowPager extends Occupant.Paged {
                         });
     }
 
-    private void setInUse(TableRow row, int first, @Nullable Boolean used) {
+    private void setInUse(TableRow row, int first, boolean used) {
         for (int item = first; item < row.pagedCount(); item++) {
             inUse.set(row.pagedIndex(item), used);
         }

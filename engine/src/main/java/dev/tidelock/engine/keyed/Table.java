@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HeapPlace;
+import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.keys.PartitionNames;
@@ -12,6 +13,8 @@ import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** All that a {@link Kind} can read and change: its buffer's queues, rows and clock. */
 final class Table {
@@ -33,8 +36,11 @@ final class Table {
     long failedJobs;
     long expiredLeases;
     long lateGroups;
+    long unclaimedItems;
 
     private final int face;
+    private final Runnable wake;
+    private @Nullable QueuesByKey queuesByKey;
     private final int partition;
 
     /**
@@ -66,6 +72,7 @@ final class Table {
         this.cursor = store.tally().cursor();
         this.stoppedNanos = store.tally().timeNanos();
         this.arrearsNanos = store.arrearsNanos();
+        this.wake = wake;
         this.pager = new RowPager(this, wake);
         weigh();
     }
@@ -88,6 +95,22 @@ final class Table {
             part.write(new Effect.Arrears(face, arrearsNanos));
             saveClock();
         }
+    }
+
+    /** For a kind that has queues by key, to be called once. See {@link QueuesByKey#QueuesByKey}. */
+    QueuesByKey useQueuesByKey(Consumer<KeyQueue> onRead) {
+        queuesByKey = new QueuesByKey(this, onRead);
+        return queuesByKey;
+    }
+
+    @Nullable
+    QueuePager queuePager() {
+        return queuesByKey == null ? null : queuesByKey.pager;
+    }
+
+    /** Has the kind run again. */
+    void wake() {
+        wake.run();
     }
 
     void countFrom(long engineNanos) {
@@ -230,11 +253,11 @@ final class Table {
                 face, nowNanos(), store.tally().surplus(), store.tally().cursor()));
     }
 
-    private void weigh() {
+    void weigh() {
         var _ = pager.weigh(store.rowHeapBytes());
     }
 
-    private void write(Effect effect) {
+    void write(Effect effect) {
         part.write(effect);
         changed = true;
         weigh();

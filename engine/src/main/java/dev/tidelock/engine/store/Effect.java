@@ -354,6 +354,28 @@ public sealed interface Effect {
     /** The groups that wait at this join's {@code late} have so many items besides their first. Only from level 3 on. */
     record LateItems(int end, long further) implements OnTable {}
 
+    /** A change to one of the table's {@link KeyQueues}. Only from level 3 on. */
+    sealed interface OnQueue extends OnTable {
+        long queue();
+    }
+
+    /** Adds an empty queue. Its first entry follows in the same record. */
+    record OpenQueue(int end, long queue, String key) implements OnQueue {}
+
+    record Enqueue(int end, long queue, long tag, Value item) implements OnQueue {}
+
+    /** Drops its first so many entries, and with the last of them the queue. */
+    record Dequeue(int end, long queue, long count) implements OnQueue {}
+
+    /** Moves its oldest so many loose entries to the private queue, as a new extent. */
+    record PageQueue(int end, long queue, int count) implements OnQueue {}
+
+    /** Adds entries that lie in the private queue already, just below {@code endIndex}. {@code tag} is at most the first one's. */
+    record AddExtent(int end, long queue, long endIndex, int count, int bytes, long tag) implements OnQueue {}
+
+    /** Makes one extent of so many, from the one that ends at that index on. Their entries have just been added to the private queue again. */
+    record JoinExtents(int end, long queue, long firstEndIndex, int extents, int bytes) implements OnQueue {}
+
     /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}
 

@@ -95,6 +95,12 @@ public final class Format {
     static final int NAMES_RUN = 165;
     static final int DROP_NAMES = 166;
     static final int TIME_OF_DAY = 124;
+    static final int OPEN_QUEUE = 125;
+    static final int ENQUEUE = 126;
+    static final int DEQUEUE = 127;
+    static final int PAGE_QUEUE = 128;
+    static final int ADD_EXTENT = 129;
+    static final int JOIN_EXTENTS = 130;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

@@ -63,6 +63,7 @@ public final class KeyedStore {
     private final int inputs;
     private final Deque<Integer> arrivals = new ArrayDeque<>(0);
     private TableRows rows = new TableRows();
+    private KeyQueues queues;
     private Effect.Tally tally;
     private ImmutableSortedMap<Long, Long> arrearsNanos = ImmutableSortedMap.of();
     private ImmutableSet<String> confirmingPorts = ImmutableSet.of();
@@ -87,6 +88,7 @@ public final class KeyedStore {
         inner = outer.stream().map(side -> addSide(side, side.items(), ends)).toList();
         Iterables.concat(outer, inner).forEach(side -> side.keyed = this);
         tally = new Effect.Tally(face().index(), 0, 0, 0);
+        this.queues = new KeyQueues(outer.getLast().items());
     }
 
     public int inputs() {
@@ -137,6 +139,10 @@ public final class KeyedStore {
         return rows;
     }
 
+    public KeyQueues queues() {
+        return queues;
+    }
+
     /** The inputs of the items that wait in a join's inlets, in the order of their steps. */
     public Collection<Integer> arrivals() {
         return arrivals;
@@ -144,7 +150,7 @@ public final class KeyedStore {
 
     /** How many items, groups or jobs it holds. */
     public long held() {
-        long held = tally.surplus();
+        long held = tally.surplus() + queues.items();
         for (int end = 0; end < outer.size() - 1; end++) {
             held += definition.counts(end) ? outer.get(end).items().size() : 0;
         }
@@ -165,15 +171,16 @@ public final class KeyedStore {
 
     /** Of the values in it, on disk or not. */
     public long bytes() {
-        return heapItemBytes + sum(Items::bytes);
+        return heapItemBytes + queues.looseBytes() + sum(Items::bytes);
     }
 
     public long heapBytes() {
-        return rowHeapBytes + sum(Items::heapBytes);
+        return rowHeapBytes() + sum(Items::heapBytes);
     }
 
+    /** With its queues by key. */
     public long rowHeapBytes() {
-        return rowHeapBytes;
+        return rowHeapBytes + queues.heapBytes();
     }
 
     /**
@@ -196,7 +203,7 @@ public final class KeyedStore {
 
     long liveBytes(Items queue) {
         if (queue.equals(outer.getLast().items())) {
-            return pagedBytes;
+            return pagedBytes + queues.pagedBytes() + queues.looseBytes();
         }
         return definition instanceof Primitive.Jobs && queue.equals(face().items()) ? 0 : queue.bytes();
     }
@@ -252,6 +259,7 @@ public final class KeyedStore {
             rows.stream().forEach(row -> out.accept(new Effect.Row(face, row, 0)));
         }
         arrivals.forEach(input -> out.accept(new Effect.Arrival(face, input)));
+        queues.describe(face, out);
     }
 
     void apply(Effect.OnTable effect) {
@@ -262,6 +270,7 @@ public final class KeyedStore {
                         .addAll(confirmingPorts)
                         .add(port)
                         .build();
+ case Effect.OnQueue change -> queues.apply(change);
             case Effect.LateItems late -> furtherLateItems = late.further();
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
@@ -279,6 +288,7 @@ public final class KeyedStore {
                 arrearsNanos = ImmutableSortedMap.of();
                 rows = new TableRows();
                 rowHeapBytes = 0;
+                queues = new KeyQueues(outer.getLast().items());
                 bareRowBytes = 0;
                 heapItemBytes = 0;
                 pagedBytes = 0;

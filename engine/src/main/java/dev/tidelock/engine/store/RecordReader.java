@@ -142,6 +142,12 @@ public final class RecordReader {
             case Format.STAMP -> new Effect.Stamp(end(), number(), number());
             case Format.ROW -> new Effect.Row(end(), row(), small());
             case Format.PAGE_OUT -> new Effect.PageOut(end(), number());
+            case Format.OPEN_QUEUE -> new Effect.OpenQueue(end(), number(), in.readString());
+            case Format.ENQUEUE -> new Effect.Enqueue(end(), number(), number(), requireNonNull(value()));
+            case Format.DEQUEUE -> new Effect.Dequeue(end(), number(), number());
+            case Format.PAGE_QUEUE -> new Effect.PageQueue(end(), number(), small());
+            case Format.ADD_EXTENT -> new Effect.AddExtent(end(), number(), number(), small(), small(), number());
+            case Format.JOIN_EXTENTS -> new Effect.JoinExtents(end(), number(), number(), small(), small());
             case Format.DROP_ROW -> new Effect.DropRow(end(), number());
             case Format.DROP_ROWS -> new Effect.DropRows(end());
             case Format.ARRIVAL -> new Effect.Arrival(end(), small());

@@ -172,6 +172,26 @@ public final class RecordWriter {
             }
             case Effect.Stamp stamp -> numbers(Format.STAMP, stamp.end(), stamp.newer(), stamp.epochMillis());
             case Effect.Row change -> row(change.end(), change.row(), change.keptItems());
+            case Effect.OpenQueue open -> {
+                numbers(Format.OPEN_QUEUE, open.end(), open.queue());
+                out.writeStringNoTag(open.key());
+            }
+            case Effect.Enqueue add -> {
+                numbers(Format.ENQUEUE, add.end(), add.queue(), add.tag());
+                value(add.item());
+            }
+            case Effect.Dequeue drop -> numbers(Format.DEQUEUE, drop.end(), drop.queue(), drop.count());
+            case Effect.PageQueue page -> numbers(Format.PAGE_QUEUE, page.end(), page.queue(), page.count());
+            case Effect.AddExtent add ->
+                numbers(Format.ADD_EXTENT, add.end(), add.queue(), add.endIndex(), add.count(), add.bytes(), add.tag());
+            case Effect.JoinExtents join ->
+                numbers(
+                        Format.JOIN_EXTENTS,
+                        join.end(),
+                        join.queue(),
+                        join.firstEndIndex(),
+                        join.extents(),
+                        join.bytes());
             case Effect.PageOut page -> numbers(Format.PAGE_OUT, page.end(), page.id());
             case Effect.DropRow drop -> numbers(Format.DROP_ROW, drop.end(), drop.id());
             case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());

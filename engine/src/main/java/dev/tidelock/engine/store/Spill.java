@@ -100,6 +100,7 @@ public final class Spill {
                 part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
                 part.ends().forEach(end -> forEachKeptByShelves(end, visited, once));
                 part.keyed().forEach(buffer -> buffer.rows().inHeap().forEach(row -> row.heapItems.forEach(once)));
+                part.keyed().forEach(buffer -> buffer.queues().forEachLoose(once));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
             }
         }

@@ -216,6 +216,13 @@ public final class Store {
     /** In the part that the last effects were on. */
     public Value valueAt(HeapPlace place) {
         EndStore end = end(place.end());
+        if (place.item() < HeapPlace.QUEUED) {
+            return requireNonNull(end.keyed)
+                    .queues()
+                    .get(place.number())
+                    .loose(HeapPlace.QUEUED - 1 - place.item())
+                    .item();
+        }
         return place.item() == HeapPlace.QUEUED
                 ? end.items().at(place.number())
                 : requireNonNull(end.keyed).rows().get(place.number()).heapItems.get(place.item());

@@ -125,7 +125,7 @@ class StoredFormatsTest {
     @Test
     void theSampleHasEveryEffect() {
         assertThat(everyEffect().stream().<Class<?>>map(Effect::getClass))
-                .containsAll(Stream.of(Effect.class, Effect.Note.class, Effect.OnTable.class)
+                .containsAll(Stream.of(Effect.class, Effect.Note.class, Effect.OnTable.class, Effect.OnQueue.class)
                         .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
                         .filter(Class::isRecord)
                         .toList());
@@ -152,6 +152,12 @@ class StoredFormatsTest {
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.ConfirmingPort(1, "work"),
                                 new Effect.LateItems(1, 5),
+                                new Effect.OpenQueue(1, 7, "\"k\""),
+                                new Effect.Enqueue(1, 7, -3, Samples.ORDER),
+                                new Effect.Dequeue(1, 7, 1L << 40),
+                                new Effect.PageQueue(1, 7, 2),
+                                new Effect.AddExtent(1, 7, 90, 4, 400, 8),
+                                new Effect.JoinExtents(1, 7, 90, 2, 600),
                                 new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2),
                                 new Effect.NamesRun(1, 5, ChunkFormat.describe(List.of(), new byte[1]), Samples.BYTES),

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.security.Grants;
@@ -24,7 +25,7 @@ public record PortClient(
         boolean mayPut,
         boolean mayTake) {
     static final int PORT_LENGTH = 512;
-    static final int CLIENT_LENGTH = 256;
+    static final int CLIENT_LENGTH = ConnectorLimits.CLIENT_NAME;
 
     /**
      * Checks the names, and that the token owns the client and has a right to the port. It does not look the port up,

@@ -61,7 +61,8 @@ public final class Simulation {
         this.scenario = scenario;
         this.world = new World(scenario, pace, random.split());
         for (Connector.Port port : scenario.ports()) {
-            for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
+            boolean byName = MailboxOracle.isServed(scenario.connector(), port);
+            for (int count = byName ? 3 : random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
                 world.clients.add(new Client(world, port, random.split()));
             }
         }
@@ -137,6 +138,7 @@ public final class Simulation {
                 default -> simulation.runWithFaults(() -> {});
             };
             StampOracle.check(world.history);
+            MailboxOracle.check(world);
             return summary;
         });
     }

@@ -19,8 +19,9 @@ class SimulationTest {
 
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS * 98 / 100);
-        // These connectors have no jobs. KeyedTest's seeds must take that path.
-        assertThat(Maps.filterKeys(seeds.totals(), name -> !name.equals("uncounted_retries")))
+        // These connectors have no jobs or mailboxes. The seeds of KeyedTest and MailboxTest must take those paths.
+        assertThat(Maps.filterKeys(
+                        seeds.totals(), name -> !name.equals("uncounted_retries") && !name.startsWith("extents_")))
                 .containsKeys(Moments.all().toArray(String[]::new))
                 .containsKeys(
                         "client cancels",

@@ -10,7 +10,6 @@ import dev.tidelock.model.TimesOfDay;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,13 +70,5 @@ final class StampTest {
         assertThatThrownBy(() -> new Lockstep(definition, ""))
                 .isInstanceOf(PlanException.class)
                 .hasMessageContaining("stamp");
-    }
-
-    @Test
-    void promisesHoldUnderFaults() {
-        Seeds seeds = Seeds.run(Simulation::runCalls, 1, 60);
-
-        assertThat(seeds.failures()).isEmpty();
-        assertThat(seeds.decided()).isGreaterThan(50);
     }
 }

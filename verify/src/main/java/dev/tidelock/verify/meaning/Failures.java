@@ -29,7 +29,8 @@ public final class Failures {
     /** Whether a channel evaluates an expression. */
     public static boolean canFail(Primitive primitive) {
         return switch (primitive) {
-            case Primitive.Filter _, Primitive.Transformer _, Primitive.Join _, Primitive.Jobs _ -> true;
+            case Primitive.Filter _, Primitive.Transformer _, Primitive.Join _, Primitive.Jobs _, Primitive.Mailbox _ ->
+                true;
             case Primitive.Rules automaton ->
                 automaton.rules().stream().flatMap(Failures::terms).anyMatch(term -> term instanceof Term.Cel);
             default -> false;

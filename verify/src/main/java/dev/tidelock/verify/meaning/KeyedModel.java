@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What a delay, a join or jobs does, as functions of its {@link Entry entries}, which are numbered oldest first. The reference and the search both
  * use it. Time is only a lower bound: a {@linkplain #timeouts timeout} may happen whenever it is due, or stay away.
  */
-public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel {
+public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel, MailboxModel {
     /** As an entry's output: it is not ready to leave. */
     static final int INSIDE = -1;
 
@@ -152,6 +152,7 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
         return switch (buffer) {
             case Primitive.Delay delay -> new DelayModel(delay);
             case Primitive.Join join -> new JoinModel(join);
+            case Primitive.Mailbox mailbox -> new MailboxModel(mailbox);
             case Primitive.Jobs jobs -> new JobsModel(jobs, tickets);
         };
     }
@@ -181,6 +182,11 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
                         first.getKey(),
                         render(first.getValue()),
                         first.getValue().sinceNs()));
+    }
+
+    /** What the first output gives that client, if the buffer {@linkplain Primitive.Keyed#servesByName serves by name}. */
+    public Optional<Offer> offerTo(SortedMap<Long, Entry> held, String client) {
+        return Optional.empty();
     }
 
     /** The offer is taken, no sooner than {@code nowNs}. */

@@ -70,9 +70,11 @@ public final class Values {
         }
     }
 
-    /** Whether it is a join or jobs, which gives its items inside others, and in another order. */
+    /** Whether it is a join, jobs or a mailbox, which gives its items in another order, and may put them inside others. */
     public static boolean regroups(Primitive primitive) {
-        return primitive instanceof Primitive.Join || primitive instanceof Primitive.Jobs;
+        return primitive instanceof Primitive.Join
+                || primitive instanceof Primitive.Jobs
+                || primitive instanceof Primitive.Mailbox;
     }
 
     /** Whether a channel can give a value that it did not get or start with. */

@@ -144,6 +144,20 @@ public final class Wiring {
                 && (primitives[channel] instanceof Primitive.Fifo || primitives[channel] instanceof Primitive.Keyed);
     }
 
+    /** The take port to which that wire gives each client items of its own, or {@link #NONE} if it is no such output of a buffer. */
+    public int portServedBy(Wire output) {
+        boolean serves = output.writes()
+                && output.index() == 0
+                && output.channel() != NONE
+                && primitives[output.channel()] instanceof Primitive.Keyed keyed
+                && keyed.servesByName();
+        return serves ? wire(readers[output.node()][0]).index() : NONE;
+    }
+
+    public boolean isServedByName(int port) {
+        return Arrays.stream(writers[portNode(port)]).anyMatch(writer -> portServedBy(wire(writer)) == port);
+    }
+
     /** How many items a channel holds: 0 unless it is a buffer. */
     public int capacity(int channel) {
         return switch (primitives[channel]) {

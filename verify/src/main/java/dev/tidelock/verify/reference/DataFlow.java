@@ -131,7 +131,9 @@ final class DataFlow {
             case PORT -> requests.get(row.choice()).value();
             case POP ->
                 isKeyed(table)
-                        ? offer(wiring.wire(table.wires().getFirst())).value()
+                        ? offer(wiring.wire(table.wires().getFirst()))
+                                .map(KeyedModel.Offer::value)
+                                .orElse(null)
                         : before.buffer(table.channel()).getFirst();
             case NODE, PUSH -> input;
             case CHANNEL, AUTOMATON ->
@@ -139,7 +141,7 @@ final class DataFlow {
                     case Primitive.SyncSpout _ -> Value.NULL;
                     case Primitive.Stamp _
                     when input != null && partner == null ->
-                        putAt(wiring.node(table.wires().getFirst())).stamped();
+                        requestAt(wiring.node(table.wires().getFirst())).stamped();
                     case Primitive.Transformer transformer
                     when input != null ->
                         Expression.overItem(transformer.expression()).apply(List.of(input));
@@ -150,8 +152,8 @@ final class DataFlow {
         };
     }
 
-    /** The request whose item flows into the node. */
-    private Request putAt(int node) {
+    /** The request that flows at the node's port. */
+    private Request requestAt(int node) {
         return IntStream.range(0, tables.size())
                 .filter(index -> tables.get(index).role() == Table.Role.PORT
                         && wiring.node(tables.get(index).wires().getFirst()) == node
@@ -222,10 +224,11 @@ final class DataFlow {
         return KeyedModel.of((Primitive.Keyed) wiring.primitive(end.channel()), KeyedModel.Tickets.MADE_UP);
     }
 
-    private KeyedModel.Offer offer(Wiring.Wire output) {
-        return model(output)
-                .offer(before.entries(output.channel()), output.index())
-                .orElseThrow();
+    private Optional<KeyedModel.Offer> offer(Wiring.Wire output) {
+        var entries = before.entries(output.channel());
+        return wiring.portServedBy(output) == Wiring.NONE
+                ? model(output).offer(entries, output.index())
+                : model(output).offerTo(entries, requestAt(output.node()).client());
     }
 
     /** Items leave keyed buffers first, and then enter in the order of the inputs. Says whether there was room before the step. */
@@ -242,7 +245,14 @@ final class DataFlow {
             int channel = end.channel();
             Value item = requireNonNull(values.get(wire));
             if (end.writes()) {
-                next = next.changed(channel, model(end).pop(next.entries(channel), end.index(), offer(end), 0));
+                next = next.changed(
+                        channel,
+                        model(end)
+                                .pop(
+                                        next.entries(channel),
+                                        end.index(),
+                                        offer(end).orElseThrow(),
+                                        0));
             } else {
                 model(end).check(end.index(), item);
                 Map<Integer, Value> together = entering.computeIfAbsent(channel, _ -> new HashMap<>());

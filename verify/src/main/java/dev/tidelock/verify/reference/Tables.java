@@ -100,12 +100,22 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
             int end = wiring.wire(wire).index();
             // Whether a join has room depends on the item, which is not known yet.
             pending = pops
-                    ? model.offer(state.entries(channel), end).isPresent()
+                    ? hasOffer(model, wiring.wire(wire))
                     : (keyed instanceof Primitive.Join
                             || model.hasRoom(state.entries(channel), Map.of(end, Value.NULL)));
         }
         List<Row> rows = pending ? rows("F", "r") : rows("g");
         return new Table(pops ? Role.POP : Role.PUSH, channel, List.of(wire), pops ? 0 : 1, rows);
+    }
+
+    private boolean hasOffer(KeyedModel model, Wiring.Wire output) {
+        int served = wiring.portServedBy(output);
+        var entries = state.entries(output.channel());
+        return served == Wiring.NONE
+                ? model.offer(entries, output.index()).isPresent()
+                : requests.stream()
+                        .anyMatch(take -> take.port().equals(wiring.portName(served))
+                                && model.offerTo(entries, take.client()).isPresent());
     }
 
     private Table channel(int channel) {

@@ -198,7 +198,7 @@ final class Enumerator {
         private boolean isChoice(int wire) {
             int channel = wiring.wire(wire).channel();
             return channel == Wiring.NONE
-                    ? query.requests().apply(wiring.wire(wire).index()).size() > 1
+                    ? takesAt(wiring.wire(wire).index()).size() > 1
                     : switch (wiring.primitive(channel)) {
                         case Primitive.Lossy _, Primitive.Router _, Primitive.Rules _ -> true;
                         default -> false;
@@ -211,14 +211,15 @@ final class Enumerator {
             int index = wiring.wire(wire).index();
             Item item = flow.item(wire);
             if (channel == Wiring.NONE) {
-                List<Op> takes = query.requests().apply(index);
+                List<Op> takes = takesAt(index);
                 return takes.size() > 1 || (takes.size() == 1 && take(takes.getFirst(), item));
             }
             return switch (wiring.primitive(channel)) {
                 case Primitive.Sync _, Primitive.PriorityMerger _ -> flow.write(wiring.outputs(channel)[0], item);
                 case Primitive.Stamp _ ->
                     flow.write(wiring.outputs(channel)[0], stamps.of(flow.putAt(wiring.node(wire)), item));
-                case Primitive.Join _, Primitive.Jobs _ -> store.keyed.accepts(channel, index, item);
+                case Primitive.Join _, Primitive.Jobs _, Primitive.Mailbox _ ->
+                    store.keyed.accepts(channel, index, item);
                 case Primitive.Fifo _, Primitive.Delay _ ->
                     query.purpose() == Purpose.FORESEE || store.hasRoom(channel);
                 case Primitive.AsyncDrain _ -> !flow.flows(wiring.inputs(channel)[1 - index]);
@@ -231,6 +232,13 @@ final class Enumerator {
                 case Primitive.Transformer transformer -> transform(channel, transformer, item);
                 default -> true;
             };
+        }
+
+        /** At a port that is served by name, the take was chosen before its item. */
+        private List<Op> takesAt(int port) {
+            return wiring.isServedByName(port)
+                    ? List.of(flow.ops[port])
+                    : query.requests().apply(port);
         }
 
         private boolean take(Op take, Item item) {
@@ -381,6 +389,17 @@ final class Enumerator {
                 for (Op put : query.requests().apply(wiring.wire(origin).index())) {
                     flow.ops[put.client.port] = put;
                     put.items.forEach(item -> branch(null, () -> flow.write(origin, item)));
+                }
+                return;
+            }
+            int served = wiring.portServedBy(wiring.wire(origin));
+            if (served != Wiring.NONE) {
+                for (Op take : query.requests().apply(served)) {
+                    Move.Stored head = store.keyed.head(channel, 0, take.client);
+                    flow.ops[served] = take;
+                    if (head != null) {
+                        branch(null, () -> flow.write(origin, head.item()));
+                    }
                 }
                 return;
             }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@link Foresight} is for fifos, for one join or jobs. The takes tell how each group or job left, and after which other. A search that
+ * What {@link Foresight} is for fifos, for one join, jobs or mailbox. The takes tell how each group or job left, and after which other. A search that
  * follows them need not try every time at which a group could have been late.
  */
 final class Fates {
@@ -51,6 +51,11 @@ final class Fates {
 
     private final KeyedModel model;
     private final boolean join;
+    private final boolean jobs;
+
+    /** The port that a mailbox serves by name, or else {@link Wiring#NONE}. */
+    private final int served;
+
     private final Map<Long, Fate> byItem = new HashMap<>();
     private final Map<Long, Integer> attemptsByJob = new HashMap<>();
 
@@ -63,6 +68,8 @@ final class Fates {
     Fates(Wiring wiring, int channel, KeyedModel model, List<Client> clients) {
         this.model = model;
         join = wiring.primitive(channel) instanceof Primitive.Join;
+        jobs = wiring.primitive(channel) instanceof Primitive.Jobs;
+        served = wiring.portServedBy(wiring.wire(wiring.outputs(channel)[0]));
         BitSet reached = new BitSet();
         for (int output : wiring.outputs(channel)) {
             reached.or(wiring.downstream(wiring.node(output), next -> !Values.makes(wiring.primitive(next))));
@@ -103,6 +110,8 @@ final class Fates {
         return IntStream.range(0, wiring.channelCount())
                 .noneMatch(other -> wiring.primitive(other) instanceof Primitive.PriorityMerger
                         ? before.get(wiring.node(wiring.outputs(other)[0]))
+                                || (wiring.primitive(channel) instanceof Primitive.Mailbox
+                                        && behind.get(wiring.node(wiring.outputs(other)[0])))
                         : other != channel
                                 && wiring.isBuffer(other)
                                 && behind.get(wiring.node(wiring.inputs(other)[0])));
@@ -110,7 +119,7 @@ final class Fates {
 
     /** The entry has come or gone. */
     void count(KeyedModel.@Nullable Entry entry, int change) {
-        if (entry != null && !join) {
+        if (entry != null && jobs) {
             heldJobs.setCount(job(entry), heldJobs.count(job(entry)) + change);
         }
         Fate fate = entry == null ? null : of(entry);
@@ -120,7 +129,7 @@ final class Fates {
     }
 
     boolean allow(KeyedModel.Entry entry) {
-        Start earlier = join ? null : startedBefore.get(job(entry));
+        Start earlier = jobs ? startedBefore.get(job(entry)) : null;
         if (earlier != null
                 && !heldJobs.contains(earlier.job())
                 && !earlier.take().step().fired) {
@@ -130,11 +139,11 @@ final class Fates {
         if (fate == null) {
             return true;
         }
-        int exit = (join ? 0 : 1) + (fate.bad ? 1 : 0);
+        int exit = (jobs ? 1 : 0) + (fate.bad ? 1 : 0);
         if (!entry.isInside() && entry.exit() != exit) {
             return false;
         }
-        if (!join && !fate.bad) {
+        if (jobs && !fate.bad) {
             // A job has an error for each attempt but its last.
             int attempts = attemptsByJob.getOrDefault(fate.items.getFirst(), 1);
             if (entry.isInside()
@@ -181,7 +190,11 @@ final class Fates {
         Map<Value, Start> latestByKey = new HashMap<>();
         for (Op take : reader.completed) {
             JsonNode taken = Values.exactTree(take.item().value());
-            if (taken.has("ticket") && taken.has("job")) {
+            if (served != Wiring.NONE) {
+                Fate fate = new Fate(List.of(Values.key(take.item().value())), reader.port != served, take);
+                fate.previous = latest.put(fate.bad, fate);
+                byItem.put(Values.mix(0, fate.items.getFirst()), fate);
+            } else if (taken.has("ticket") && taken.has("job")) {
                 Value job = Values.of(taken.path("job"));
                 int attempt = taken.path("attempt").asInt();
                 attemptsByJob.merge(Values.key(job), attempt, Math::max);

@@ -139,7 +139,11 @@ final class Flow {
             }
             switch (wiring.primitive(channel)) {
                 case Primitive.Fifo _, Primitive.Keyed _
-                when wire.writes() -> pops.add(requireNonNull(store.head(wire)));
+                when wire.writes() ->
+                    pops.add(requireNonNull(
+                            wiring.portServedBy(wire) == Wiring.NONE
+                                    ? store.head(wire)
+                                    : store.keyed.head(channel, 0, ops[wiring.portServedBy(wire)].client)));
                 case Primitive.Fifo _, Primitive.Keyed _ ->
                     pushes.add(new Move.Stored(channel, wire.index(), item, Long.MIN_VALUE));
                 case Primitive.Lossy _ when !flows(wiring.outputs(channel)[0]) -> losses.add(channel);

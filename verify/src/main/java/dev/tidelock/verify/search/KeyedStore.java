@@ -35,11 +35,13 @@ final class KeyedStore {
     private final Map<Integer, Buffer> buffers = new TreeMap<>();
     private final Deque<List<Update>> undoings = new ArrayDeque<>();
     private final Items items;
+    private final Wiring wiring;
     private long hash;
     private long work;
 
     KeyedStore(Wiring wiring, Items items, KeyedModel.Tickets tickets, List<Client> clients) {
         this.items = items;
+        this.wiring = wiring;
         for (int channel = 0; channel < wiring.channelCount(); channel++) {
             if (wiring.primitive(channel) instanceof Primitive.Keyed keyed && Values.regroups(keyed)) {
                 KeyedModel model = KeyedModel.of(keyed, tickets);
@@ -64,8 +66,9 @@ final class KeyedStore {
         return buffers.values().stream().allMatch(buffer -> buffer.entries().isEmpty());
     }
 
-    Move.@Nullable Stored head(int channel, int output) {
-        return offer(channel, output)
+    /** @param taker counts only at an output that serves by name */
+    Move.@Nullable Stored head(int channel, int output, @Nullable Client taker) {
+        return offer(channel, output, taker)
                 .map(offer -> new Move.Stored(channel, output, items.of(offer.value()), offer.sinceNs()))
                 .orElse(null);
     }
@@ -106,10 +109,12 @@ final class KeyedStore {
             return;
         }
         List<Update> undoing = new ArrayList<>();
+        Client taker = move.served().isEmpty() ? null : move.served().getFirst().op().client;
         Map<Move.Stored, KeyedModel.Offer> taken = new LinkedHashMap<>();
         move.pops().stream()
                 .filter(pop -> has(pop.buffer()))
-                .forEach(pop -> taken.put(pop, offer(pop.buffer(), pop.end()).orElseThrow()));
+                .forEach(pop ->
+                        taken.put(pop, offer(pop.buffer(), pop.end(), taker).orElseThrow()));
         taken.forEach((pop, offer) -> {
             Buffer buffer = look(pop.buffer());
             buffer.model()
@@ -146,9 +151,11 @@ final class KeyedStore {
         }
     }
 
-    private Optional<KeyedModel.Offer> offer(int channel, int output) {
+    private Optional<KeyedModel.Offer> offer(int channel, int output, @Nullable Client taker) {
         Buffer buffer = look(channel);
-        return buffer.model().offer(buffer.entries(), output);
+        return taker != null && wiring.portServedBy(wiring.wire(wiring.outputs(channel)[output])) != Wiring.NONE
+                ? buffer.model().offerTo(buffer.entries(), taker.name)
+                : buffer.model().offer(buffer.entries(), output);
     }
 
     private Buffer look(int channel) {

@@ -41,7 +41,7 @@ final class Rest {
         takes = IntStream.range(0, layout.wiring.portCount())
                 .mapToObj(port -> schedule.clients(port).stream()
                         .filter(client -> !client.puts)
-                        .limit(1)
+                        .limit(layout.wiring.isServedByName(port) ? Long.MAX_VALUE : 1)
                         .map(reader -> new Op(reader, Long.MAX_VALUE))
                         .toList())
                 .toList();

@@ -72,7 +72,7 @@ final class Store {
     /** What a buffer's output would give. */
     Move.@Nullable Stored head(Wiring.Wire output) {
         return keyed.has(output.channel())
-                ? keyed.head(output.channel(), output.index())
+                ? keyed.head(output.channel(), output.index(), null)
                 : queues[output.channel()].items.peekFirst();
     }
 

@@ -1,0 +1,252 @@
+package dev.tidelock.engine.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.store.KeyQueue.Entry;
+import dev.tidelock.engine.store.KeyQueue.Extent;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link KeyedStore}'s queues by key. Their newest items are loose. Older ones lie in {@link Extent}s of the buffer's private queue, so
+ * any number of keys share its chunks, and moves, backups and limits need know nothing of keys. No effect reads the disk.
+ * See docs/internals/queues-by-key.md.
+ */
+public final class KeyQueues {
+    /** Without its key: its objects, and its places in the maps here and on the leader. */
+    private static final int QUEUE_BYTES = 400;
+
+    private static final int EXTENT_BYTES = 120;
+
+    /** With its place in a ring that may be half empty. */
+    private static final int ENTRY_BYTES = 32;
+
+    private final Items privateQueue;
+    private final Map<Long, KeyQueue> byId = new LinkedHashMap<>(0);
+    private final Map<String, KeyQueue> byKey = new HashMap<>(0);
+    private final NavigableMap<Long, Extent> byEnd = new TreeMap<>();
+
+    /** Those that have had loose items longest come first. That order is not saved. */
+    private final SequencedSet<KeyQueue> withLoose = new LinkedHashSet<>(0);
+
+    private long unusedId;
+    private long items;
+    private long looseBytes;
+    private long looseHeapBytes;
+    private long indexBytes;
+    private long pagedBytes;
+
+    KeyQueues(Items privateQueue) {
+        this.privateQueue = privateQueue;
+    }
+
+    public @Nullable KeyQueue of(String key) {
+        return byKey.get(key);
+    }
+
+    public KeyQueue get(long id) {
+        return requireNonNull(byId.get(id));
+    }
+
+    /** In the order in which they were opened. */
+    public Collection<KeyQueue> all() {
+        return byId.values();
+    }
+
+    public long unusedId() {
+        return unusedId;
+    }
+
+    public long items() {
+        return items;
+    }
+
+    /** The sizes of the loose items. */
+    public long looseBytes() {
+        return looseBytes;
+    }
+
+    public long looseHeapBytes() {
+        return looseHeapBytes;
+    }
+
+    public long heapBytes() {
+        return looseHeapBytes + indexBytes;
+    }
+
+    /** Of the extents. */
+    public long pagedBytes() {
+        return pagedBytes;
+    }
+
+    public @Nullable KeyQueue longestLoose() {
+        return withLoose.isEmpty() ? null : withLoose.getFirst();
+    }
+
+    /** In the order of the private queue. */
+    public Collection<Extent> extents() {
+        return byEnd.values();
+    }
+
+    void forEachLoose(Consumer<Value> work) {
+        for (KeyQueue queue : withLoose) {
+            for (int place = 0; place < queue.looseCount(); place++) {
+                work.accept(queue.loose(place).item());
+            }
+        }
+    }
+
+    void describe(int face, Consumer<Effect> out) {
+        for (KeyQueue queue : all()) {
+            out.accept(new Effect.OpenQueue(face, queue.id, queue.key));
+            for (Extent extent = queue.first; extent != null; extent = extent.next) {
+                out.accept(new Effect.AddExtent(face, queue.id, extent.end, extent.count, extent.bytes, extent.tag));
+            }
+            for (int place = 0; place < queue.looseCount(); place++) {
+                Entry entry = queue.loose(place);
+                out.accept(new Effect.Enqueue(face, queue.id, entry.tag(), entry.item()));
+            }
+        }
+    }
+
+    void apply(Effect.OnQueue effect) {
+        switch (effect) {
+            case Effect.OpenQueue open -> open(new KeyQueue(open.queue(), open.key()));
+            case Effect.Enqueue add -> enqueue(get(add.queue()), new Entry(add.tag(), add.item()));
+            case Effect.Dequeue drop -> dequeue(get(drop.queue()), drop.count());
+            case Effect.PageQueue page -> pageOut(get(page.queue()), page.count());
+            case Effect.AddExtent add -> {
+                KeyQueue queue = get(add.queue());
+                link(new Extent(queue, add.endIndex(), add.count(), add.bytes(), add.tag()), queue.last);
+                count(queue, add.count());
+            }
+            case Effect.JoinExtents join -> join(join);
+        }
+    }
+
+    private void open(KeyQueue queue) {
+        checkArgument(byId.put(queue.id, queue) == null && byKey.put(queue.key, queue) == null, "a queue is open");
+        unusedId = Math.max(unusedId, queue.id + 1);
+        indexBytes += weight(queue);
+    }
+
+    private void enqueue(KeyQueue queue, Entry entry) {
+        queue.loose.add(entry);
+        withLoose.add(queue);
+        weigh(entry, 1);
+        count(queue, 1);
+    }
+
+    private void dequeue(KeyQueue queue, long count) {
+        checkArgument(count <= queue.size, "%s of %s items are to leave", count, queue.size);
+        long left = count;
+        for (Extent first; left > 0 && (first = queue.first) != null; ) {
+            int leaving = (int) Math.min(left, first.count);
+            left -= leaving;
+            first.count -= leaving;
+            if (first.count == 0) {
+                unlink(first);
+            }
+        }
+        dropLoose(queue, (int) left);
+        count(queue, -count);
+        if (queue.size == 0) {
+            byId.remove(queue.id);
+            byKey.remove(queue.key);
+            indexBytes -= weight(queue);
+        }
+    }
+
+    private void pageOut(KeyQueue queue, int count) {
+        int bytes = 0;
+        for (int place = 0; place < count; place++) {
+            Value packed = queue.loose(place).packed();
+            bytes += packed.size();
+            privateQueue.add(packed);
+        }
+        link(new Extent(queue, privateQueue.end(), count, bytes, queue.loose(0).tag()), queue.last);
+        dropLoose(queue, count);
+    }
+
+    private void join(Effect.JoinExtents effect) {
+        Extent first = requireNonNull(byEnd.get(effect.firstEndIndex()));
+        Extent before = first.previous;
+        int count = 0;
+        Extent old = first;
+        for (int left = effect.extents(); left > 0; left--) {
+            Extent gone = requireNonNull(old);
+            old = gone.next;
+            count += gone.count;
+            unlink(gone);
+        }
+        link(new Extent(first.queue, privateQueue.end(), count, effect.bytes(), first.tag), before);
+    }
+
+    private void dropLoose(KeyQueue queue, int count) {
+        for (int place = 0; place < count; place++) {
+            weigh(queue.loose(place), -1);
+        }
+        queue.loose.dropBefore(queue.loose.start() + count);
+        queue.loose.shrink();
+        if (queue.looseCount() == 0) {
+            withLoose.remove(queue);
+        }
+    }
+
+    private void link(Extent extent, @Nullable Extent before) {
+        KeyQueue queue = extent.queue;
+        Extent after = before == null ? queue.first : before.next;
+        connect(queue, before, extent);
+        connect(queue, extent, after);
+        byEnd.put(extent.end, extent);
+        indexBytes += EXTENT_BYTES;
+        pagedBytes += extent.bytes;
+    }
+
+    private void unlink(Extent extent) {
+        connect(extent.queue, extent.previous, extent.next);
+        extent.count = 0;
+        extent.previous = null;
+        extent.next = null;
+        byEnd.remove(extent.end);
+        indexBytes -= EXTENT_BYTES;
+        pagedBytes -= extent.bytes;
+    }
+
+    private static void connect(KeyQueue queue, @Nullable Extent one, @Nullable Extent next) {
+        if (one == null) {
+            queue.first = next;
+        } else {
+            one.next = next;
+        }
+        if (next == null) {
+            queue.last = one;
+        } else {
+            next.previous = one;
+        }
+    }
+
+    private void count(KeyQueue queue, long more) {
+        queue.size += more;
+        items += more;
+    }
+
+    private void weigh(Entry entry, long sign) {
+        looseBytes += sign * entry.item().size();
+        looseHeapBytes += sign * (ENTRY_BYTES + entry.item().heapBytes());
+    }
+
+    private static long weight(KeyQueue queue) {
+        return QUEUE_BYTES + 2L * queue.key.length();
+    }
+}
