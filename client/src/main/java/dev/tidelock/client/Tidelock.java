@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -98,6 +99,37 @@ public final class Tidelock implements AutoCloseable {
             workers.add(worker);
             worker.start(() -> workers.remove(worker));
             return worker;
+        } catch (TidelockException e) {
+            var unused = writer.closeAsync();
+            throw e;
+        }
+    }
+
+    /** Opens a {@link Caller} that drops the replies for which no call waits any more. */
+    public Caller caller(String ask, String reply, String client) {
+        return caller(ask, reply, client, unawaited -> {});
+    }
+
+    /**
+     * Opens a {@link Caller} on a port behind a {@code stamp} and the {@code out} of a {@code mailbox}. Opening the name ends its earlier caller.
+     *
+     * @param unawaited gets the replies to an earlier process of this name, and to calls whose time was up. It runs on the network thread.
+     */
+    public Caller caller(String ask, String reply, String client, Consumer<Outcome.Completed> unawaited) {
+        PortWriter writer = writer(ask, client);
+        SessionOptions options = SessionOptions.named(client);
+        try {
+            PortReader reader = reader(
+                    reply,
+                    writer.isPartitioned() ? options.inPartitions(Set.copyOf(writer.partitionIndexes())) : options);
+            Caller caller = new Caller(writer, reader, executor(), unawaited);
+            try {
+                caller.start();
+            } catch (TidelockException e) {
+                var unused = reader.closeAsync();
+                throw e;
+            }
+            return caller;
         } catch (TidelockException e) {
             var unused = writer.closeAsync();
             throw e;

@@ -270,7 +270,7 @@ public final class KeyedStore {
                         .addAll(confirmingPorts)
                         .add(port)
                         .build();
- case Effect.OnQueue change -> queues.apply(change);
+            case Effect.OnQueue change -> queues.apply(change);
             case Effect.LateItems late -> furtherLateItems = late.further();
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
