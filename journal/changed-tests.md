@@ -484,3 +484,31 @@ No second model had read this when it was made.
 | Test | Change |
 |---|---|
 | The simulator's `Limiter` | It notes `max-bytes` as reached whenever a leader is handed figures that add up to it. It used to look only before each exchange. In `mixed` seed 10382 one leader got a neighbour's old 2 bytes with another's new 3, which left no byte for each of four parts, and the next figure lowered the sum again. `RefusalOracle` took that leader's refusal for a false one. |
+
+## `stay`, receipts, and two more
+
+A model that wrote none of these read them. It ran the three that it tightened.
+
+| Change | Verdict |
+|---|---|
+| `late_resume_ends_live_take` (5d64c683) | **Was weaker:** any failure of the take passed, a timeout too. It must now hear that its client has resumed, and the next generation must get that very item. `--named` is stricter than the old control. |
+| `keyed_figures_disagree --way drain` (529b6150) | **Was weaker.** A copy may truly lag during a move, but what remained nearly restated the code. Now each look must also show three copies, and `onlyMoving` must hide no other need. |
+| `LatestTokenTest` (17a9387c) | **Was weaker** by a wait of 250 ms after the revocation, which it does not need and no longer has. The cases in which a stream was awaited went with that timer. |
+| `CatalogWriterTest` | As strict. The empty edit's turn follows the one that shares the rows, and the assertion is unchanged. |
+| `closed_put_fires_after_outage`, `proxy_reset_loses_item` | As strict for the new promise. Each way demands one outcome, with `stay` and without. `--way dead` allows no wait, where it allowed 2 s. |
+| `death_during_failover` | Stricter in its verdict, which is the exact set of six fates. It awaits a withdrawal for up to 20 s, where the old control slept for 1 s. |
+| `DurableWaitingTest`, `SentAwayTest`: the second to return, and the seconds for a gap | Deleted with their timers. `StayTest` has resets through failovers, restarts, moves and changes, and `ReceiptsTest` has gaps and a new `lossy`. |
+| `UnheardTakeTest`, `TrueRefusalsTest`, `test_waiting.py`, `WaitingTest` | As strict for the new promise. The first was expected to fail, and now asserts that the take has no receipt and that its repeat counts. |
+| `SavedRequestOracle`; the audit's waits | Stricter. A close excuses no request that stays, a receipt must match the log, and a stuck take excuses no wait. |
+| The audit's `counts` | Weaker as the promise is: a request behind a gap forbids no loss. One with a receipt now counts whatever its server did. |
+| Tests of libraries before 0.4.0 and of running servers of 0.4.0; `old_status_fails`, `stale_token_ends_saved_take`, `closed_put_stays_at_old_server` | Deleted with that support. `PortStreamTest` checks that such a library is told which release it needs. |
+| `SimulationTest.aTimeoutsVerdictComesInTime`, deleted (acd2d457) | Its seed now passes, but **the known issue remains, with no test that is expected to fail.** |
+
+## Retries that count only on evidence
+
+No second model has read these.
+
+| Test | Change |
+|---|---|
+| `SilentWorkerTest.butOneThatAChannelDropsCounts` | The way with a `lossy` now demands the opposite, in `oneThatALossyDropsIsGivenAgainForFree`: no worker saw that job. The other ways stay, with two more, and have 3.1 s for 4 s. |
+| The simulator's drain of keyed buffers | Stricter: it fails if nothing leaves them for a minute. |

@@ -3,7 +3,7 @@
 `inspect --key` claims no search that it did not make (docs/operations.md).
 
 A join of three inputs holds seven items: a late group of two, a full group, and an open one of two.
-With `--way drain`, no shard that waits only for its move may be shown as short of a copy."""
+With `--way drain`, each shard keeps three copies, and is shown as only moving just if it waits for nothing else."""
 
 import time
 
@@ -60,11 +60,13 @@ def drain() -> Verdict:
             status = c.call("status", {}).check().body
             for shard in status["catalog"], *status["shards"]:
                 moves += shard["onlyMoving"]
-                if (shard["waitingFor"] or "").startswith("its move") and not shard["onlyMoving"]:
-                    short.add(shard["waitingFor"])
+                needs = shard["waitingFor"] or ""
+                only_moves = needs.startswith("its move") and ";" not in needs
+                if shard["onlyMoving"] != only_moves or len(shard["copies"]) < 3:
+                    short.add(f"{shard['copies']}: {needs}")
             time.sleep(0.02)
         require(draining.returncode == 0, "the drain failed")
-    return moves > 0 and not short, f"{moves} looks at moving shards; shown as short of a copy: {sorted(short)}"
+    return moves > 0 and not short, f"{moves} looks at moving shards; shown wrongly: {sorted(short)}"
 
 
 def case() -> Verdict:

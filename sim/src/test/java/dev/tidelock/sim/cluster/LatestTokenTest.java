@@ -42,7 +42,6 @@ class LatestTokenTest {
             cluster.restart(0);
         }
         cluster.host(0).machine.revokedToken = TOKEN;
-        cluster.run(250);
 
         assertThat(put(2).completions()).isOne();
         assertThat(repeat(2)).isEmpty();
