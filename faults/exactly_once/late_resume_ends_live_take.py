@@ -27,7 +27,8 @@ def case() -> Verdict:
         if named:
             return answer.ok and copy.status == 412, f"the take got {answer}, and the copy {copy}"
         again = c.take("q/out", "reader", 1, generation=copy.check().body["generation"])
-    right = answer.outcome == "unknown" and "has resumed" in answer.body["reason"] and again.ok and again.value == "item"
+    ended = answer.outcome == "unknown" and "has resumed" in answer.body["reason"]
+    right = ended and again.ok and again.value == "item"
     return right, f"the take got {answer}, and the next generation's {again}"
 
 

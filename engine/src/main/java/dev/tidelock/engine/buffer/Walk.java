@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The first walk that comes to a queue by a clear way notes its end as a <i>mark</i>. The way is clear beyond it once all below the mark has left.
  */
 public final class Walk {
-    /** @param item null if it is not known what the ways make of it, so that any filter may pass it */
+    /** How the item comes to a place. It is null if it is not known what the ways make of it, so that any filter may pass it. */
     public record Arrival(@Nullable Value item, boolean clear) {
         Arrival or(Arrival other) {
             return new Arrival(Objects.equals(item, other.item) ? item : null, clear || other.clear);
