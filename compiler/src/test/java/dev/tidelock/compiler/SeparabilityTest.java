@@ -11,8 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SeparabilityTest {
-    private static final String JOIN = "join<\"%s\", \"1s\", 9>(x, b, out, late)";
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             sync(a, x)                                 | value.order.id         | order.id |
@@ -28,7 +26,9 @@ class SeparabilityTest {
             """)
     void aJoinMustBeKeyedByTheFieldOfUnchangedItems(
             String way, String expression, @Nullable String key, @Nullable String objection) {
-        List<String> found = of("t(a, b, out, late) { " + way + " " + JOIN.formatted(expression) + " }", key)
+        List<String> found = of(
+                        "t(a, b, out, late) { " + way + " join<\"" + expression + "\", \"1s\", 9>(x, b, out, late) }",
+                        key)
                 .objections();
 
         if (objection == null) {

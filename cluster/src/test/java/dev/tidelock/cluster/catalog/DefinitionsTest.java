@@ -36,7 +36,7 @@ class DefinitionsTest {
         var definitions = new Definitions();
         Map<Long, Definition> planned = new TreeMap<>();
         for (List<Integer> shards : Collections2.permutations(List.of(1, 2, 7))) {
-            long id = planned.size() + 1;
+            long id = planned.size() + 1L;
             planned.put(id, partition(id, shards));
         }
         planned.forEach(definitions::put);
