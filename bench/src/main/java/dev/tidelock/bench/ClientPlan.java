@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -160,10 +159,6 @@ final class ClientPlan {
                 : IntStream.range(0, count)
                         .mapToObj(index -> PartitionNames.of(deployment, index))
                         .toList();
-    }
-
-    Set<String> connectors() {
-        return connectors.keySet();
     }
 
     List<Member> members() {

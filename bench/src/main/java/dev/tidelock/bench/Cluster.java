@@ -3,18 +3,21 @@ package dev.tidelock.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.Workload.Deployment;
 import dev.tidelock.client.AdminClient;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Json;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The admin calls that a run makes. */
 final class Cluster {
@@ -81,6 +84,10 @@ final class Cluster {
             return server.path("site").asText().equals(site);
         }
     }
+
+    private static final Duration BUSY_PATIENCE = Duration.ofMinutes(2);
+    private static final long FIRST_PAUSE_MILLIS = 100;
+    private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
     private final AdminClient admin;
 
@@ -168,8 +175,20 @@ final class Cluster {
         }
     }
 
+    /** A server that is busy, as with the calls of many processes that start together, has done nothing and is asked again. */
     private JsonNode call(String method, Map<String, Object> request) {
-        String reply = admin.call(method, Json.write(request).toStringUtf8());
-        return Json.read(ByteString.copyFromUtf8(reply), JsonNode.class);
+        String json = Json.write(request).toStringUtf8();
+        long giveUpNanos = System.nanoTime() + BUSY_PATIENCE.toNanos();
+        for (long mostMillis = FIRST_PAUSE_MILLIS; ; mostMillis = Math.min(2 * mostMillis, LONGEST_PAUSE_MILLIS)) {
+            try {
+                return Json.read(ByteString.copyFromUtf8(admin.call(method, json)), JsonNode.class);
+            } catch (TidelockException e) {
+                if (e.code() != TidelockException.Code.TOO_MANY || System.nanoTime() - giveUpNanos > 0) {
+                    throw e;
+                }
+            }
+            Uninterruptibles.sleepUninterruptibly(
+                    Duration.ofMillis(ThreadLocalRandom.current().nextLong(mostMillis)));
+        }
     }
 }

@@ -14,7 +14,13 @@ import java.util.concurrent.TimeUnit;
  * @param shared whether other processes may still be putting
  */
 record Drain(
-        Cluster cluster, Results results, long restingItems, boolean shared, List<Actor> actors, Timeline timeline) {
+        Cluster cluster,
+        Results results,
+        Set<String> connectors,
+        long restingItems,
+        boolean shared,
+        List<Actor> actors,
+        Timeline timeline) {
     private static final long POLL_MILLIS = 100;
     private static final long SHORT_QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Well over what a failover takes. */
@@ -37,7 +43,6 @@ record Drain(
     }
 
     End await() throws InterruptedException {
-        Set<String> connectors = results.clientPlan.connectors();
         long newsNanos = timeline.stopAt;
         long outageNanos = Long.MIN_VALUE;
         long outstanding = -1;

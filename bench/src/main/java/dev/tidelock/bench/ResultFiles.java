@@ -67,6 +67,9 @@ final class ResultFiles {
     }
 
     private static Saved read(Path file) {
+        require(
+                !Files.exists(file) || file.toFile().length() > 0,
+                file + " is empty: its process has failed, or has yet to finish");
         try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
             JsonNode json = Json.MAPPER.readTree(in);
             int version = json.path("version").asInt();

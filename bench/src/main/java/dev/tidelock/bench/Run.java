@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,14 +65,24 @@ final class Run {
     private Report perform(Results results, @Nullable History history) throws InterruptedException {
         List<Member> members = results.clientPlan.part(options.site, options.part, options.parts);
 
-        options.say("deploying " + workload.deployments().size() + " connectors");
-        inParallel(workload.deployments().values(), DEPLOYS_AT_ONCE, deployment -> {
+        // Each of several processes sees only to the connectors that it drives.
+        Collection<Workload.Deployment> deployments = options.isPartial()
+                ? members.stream()
+                        .map(member -> member.port().whole().connector())
+                        .distinct()
+                        .map(workload::deployment)
+                        .toList()
+                : workload.deployments().values();
+        options.say("deploying " + deployments.size() + " connectors");
+        inParallel(deployments, DEPLOYS_AT_ONCE, deployment -> {
             if (cluster.deploy(deployment, results.clientPlan.partitionCount(deployment.name()))) {
                 results.clientPlan.connectorsOf(deployment.name()).forEach(results.transcript::noteNew);
             }
         });
         Cluster.Status status = cluster.status();
-        Set<String> connectors = results.clientPlan.connectors();
+        Set<String> connectors = deployments.stream()
+                .flatMap(deployment -> results.clientPlan.connectorsOf(deployment.name()).stream())
+                .collect(Collectors.toSet());
         results.transcript.noteFillsAtStart(status.fills(connectors));
         try {
             options.say("opening " + members.size() + " clients");
@@ -82,7 +93,13 @@ final class Run {
             options.say("draining");
             all(Actor::drain);
             Drain.End end = new Drain(
-                            cluster, results, status.bufferedItems(connectors), options.isPartial(), actors, timeline)
+                            cluster,
+                            results,
+                            connectors,
+                            status.bufferedItems(connectors),
+                            options.isPartial(),
+                            actors,
+                            timeline)
                     .await();
             results.drained = end != Drain.End.GAVE_UP;
             if (history != null && end == Drain.End.DRAINED) {
