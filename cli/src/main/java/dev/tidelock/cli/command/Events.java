@@ -250,7 +250,8 @@ final class Events implements Callback, AutoCloseable {
     private void explain() {
         String words;
         try {
-            String reply = cluster.admin().call("why", Json.write(new Why(session.port())).toStringUtf8());
+            String reply = cluster.admin()
+                    .call("why", Json.write(new Why(session.port())).toStringUtf8());
             Why.Reply why = Json.read(ByteString.copyFromUtf8(reply), Why.Reply.class);
             words = why.causes().isEmpty() ? "Waiting at " + session.port() + "..." : WhyCommand.inWords(why);
         } catch (TidelockException e) {
