@@ -1,5 +1,6 @@
 package dev.tidelock.engine.deploy;
 
+import dev.tidelock.engine.store.KeyQueue;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -98,13 +99,13 @@ public final class Stocks {
         boolean unnumbered = IntStream.range(jobs ? 1 : 0, keyed.outer.size() - 1)
                 .anyMatch(end -> keyed.definition.counts(end)
                         && keyed.outer.get(end).items().size() > 0);
-        if (unnumbered || keyed.queues().items() > 0 || keyed.rows().hasShelves()) {
+        if (unnumbered || (!jobs && keyed.queues().items() > 0) || keyed.rows().hasShelves()) {
             return null;
         }
         // A job's row gets its place in the inlet as its id.
         Items inlet = keyed.outer.getFirst().items();
         long next = jobs ? inlet.end() : keyed.tally().cursor();
-        long first = keyed.rows().stream().mapToLong(row -> row.id).findFirst().orElse(next);
+        long first = keyed.queues().all().stream().mapToLong(KeyQueue::leastTag).reduce(keyed.rows().stream().mapToLong(row -> row.id).findFirst().orElse(next), Math::min);
         return new Stock.Span(Math.min(jobs ? inlet.start() : next, first), next);
     }
 

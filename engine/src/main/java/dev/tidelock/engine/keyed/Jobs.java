@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.engine.store.KeyQueue;
 import static dev.tidelock.model.Primitive.Jobs.FAILED;
 import static dev.tidelock.model.Primitive.Jobs.IN;
 import static dev.tidelock.model.Primitive.Jobs.OUT;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Jobs wait in the inlet, and are numbered by their places there. The table's cursor scans it only as far as workers need. Each job that it has
  * passed has a row, whose marks are its {@link State}, its attempts and its ticket's serial. A row's items are the job and its errors,
- * but a job that waits for its key has none, and stays in the inlet.
+ * but a job that waits for its key has none, and stays in the inlet. The key's further jobs go to its {@linkplain QueuesByKey queue} instead,
+ * with their numbers as tags, and get their rows as the earlier ones finish.
  *
  * <pre>
  *   WAITING -> OFFERED -> LEASED -> FINISHED -> LEAVING
@@ -45,8 +47,15 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Jobs implements Kind {
-    /** So many jobs may wait for their keys before the scan stops. */
-    static final int LOOKAHEAD = 32_768;
+    /** From this level of formats on, there are queues by key. */
+    private static final int QUEUES_LEVEL = 3;
+
+    /** Before that level, so many jobs may wait for their keys before the scan stops. */
+    private static final int LOOKAHEAD = 32_768;
+
+    /** So many unfinished jobs of one key have rows. The next is thus read from the disk while the one before it runs. */
+    private static final int ROWS_OF_A_KEY = 2;
+
 
     private static final int MOST_OFFERED = 4096;
     private static final int RESULT_PLACES = 1 << 16;
@@ -147,9 +156,14 @@ final class Jobs implements Kind {
     private final DeepReader cache;
     private final DeepReader resultCache;
     private final WorkTrail trail;
+ private final QueuesByKey queued;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
+
+/** The keys whose queues have jobs that should have rows, and are being read. */
+private final Set<String> refilling = new LinkedHashSet<>(0);
+
     private final PriorityQueue<Job> ready = new PriorityQueue<>(Comparator.comparingLong(job -> job.id));
     private final PriorityQueue<Job> postponed = new PriorityQueue<>(Comparator.comparingLong(this::retryNanos));
     private final Deque<Job> offered = new ArrayDeque<>();
@@ -213,7 +227,9 @@ final class Jobs implements Kind {
         this.trail = trail;
         cache = new DeepReader(inlet, table.part);
         resultCache = new DeepReader(results, table.part);
-        table.cursor = Math.max(table.cursor, inlet.items.start());
+        queued = table.useQueuesByKey(_ -> {});
+ table.store.queues().all().forEach(queue -> refilling.add(queue.key));
+table.cursor = Math.max(table.cursor, inlet.items.start());
         List<Job> all = table.store.rows().stream().map(this::restore).toList();
         all.stream()
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
@@ -324,7 +340,8 @@ final class Jobs implements Kind {
             due.pauseNanos = 0;
             ready.add(due);
         }
-        if (mustWithdraw() && work.undecided() == 0) {
+        refilling.removeIf(this::refill);
+if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
         }
         boolean done = offer();
@@ -412,7 +429,8 @@ final class Jobs implements Kind {
                 .filter(row -> key == null ? stateOf(row) != State.LEAVING : row.key.equals(key))
                 .limit(listing.limit)
                 .forEach(row -> list(row, listing));
-        listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), Jobs::showWaiting);
+        queued.list(key, listing, (_, job) -> showWaiting(job));
+listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), Jobs::showWaiting);
     }
 
     private void list(TableRow row, Listing listing) {
@@ -444,7 +462,7 @@ final class Jobs implements Kind {
                         - unfinished.size()
                         - leavingBy(OUT).size()
                         - leavingBy(FAILED).size()
-                        + (long) behindTheirKeys,
+                        + table.store.queues().items() + behindTheirKeys,
                 "queued",
                 offered.size() + ready.size() + inlet.items.end() - table.cursor,
                 "waiting at out",
@@ -493,7 +511,7 @@ final class Jobs implements Kind {
     /** Returns false if it ran out of time. */
     private boolean offer() {
         boolean sliceOver = false;
-        while (!sliceOver && mayOffer() && !mustWithdraw() && offered.size() < window && work.wantsMore()) {
+        while (!sliceOver && mayOffer() && !mustWithdraw() && !awaitsQueue() && offered.size() < window && work.wantsMore()) {
             Job oldest = ready.peek();
             Value value = oldest == null ? cache.at(table.cursor) : valueOf(oldest);
             if (value == null) {
@@ -503,7 +521,10 @@ final class Jobs implements Kind {
                 break;
             }
             Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.remove();
-            if (oldest != null || enlist(job)) {
+ if (oldest == null && mustQueue(job.line)) {
+   inlet.recall(job.id);
+   var _ = queued.add(job.line.key, job.id, value);
+ } else if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial() | (job.serial & LAPSED);
                 job.standing = maySpareRetries && job.attempts > 0 ? Standing.UNCLAIMED : Standing.COUNTED;
                 job.toldLeaseMillis = definition.leaseMillis();
@@ -522,7 +543,7 @@ final class Jobs implements Kind {
             }
             sliceOver = table.isSliceOver();
         }
-        mayOfferMore = mayOffer();
+        mayOfferMore = mayOffer() || awaitsQueue();
         return !sliceOver;
     }
 
@@ -532,7 +553,32 @@ final class Jobs implements Kind {
     }
 
     private boolean hasCandidates() {
-        return !ready.isEmpty() || (table.cursor < inlet.items.end() && behindTheirKeys < LOOKAHEAD);
+        return !ready.isEmpty() || awaitsQueue() || (table.cursor < inlet.items.end() && (behindTheirKeys < LOOKAHEAD || hasQueues()));
+    }
+
+    private boolean hasQueues() { return table.part.context.host.level() >= QUEUES_LEVEL; }
+
+    private boolean mustQueue(Line line) {
+        return keys != null && (queued.of(line.key) != null || (line.unfinished.size() >= ROWS_OF_A_KEY && hasQueues()));
+    }
+
+    /** Gives rows to the first jobs of the key's queue. Returns false while those are on disk. */
+    private boolean refill(String key) {
+        for (KeyQueue queue; (queue = queued.of(key)) != null && lineOf(key).unfinished.size() < ROWS_OF_A_KEY; ) {
+            List<KeyQueue.Entry> first = queued.front(queue, 1, 0);
+            if (first.isEmpty()) { return false; }
+            Job job = new Job(first.getFirst().tag(), lineOf(key));
+            if (enlist(job)) { ready.add(job); }
+            queued.recall(queue, 1);
+            save(job, State.WAITING, 0, List.of(first.getFirst().item()));
+            queued.drop(queue, 1);
+        }
+        return true;
+    }
+
+    /** Whether a job that may be the oldest to be given is still being read from its key's queue. */
+    private boolean awaitsQueue() {
+        return !refilling.isEmpty() && refilling.stream().anyMatch(key -> queued.of(key) != null && (!lines.containsKey(key) || lineOf(key).unfinished.isEmpty()));
     }
 
     /** Short of memory, it still works off the jobs that have rows, one at a time. */
@@ -542,11 +588,14 @@ final class Jobs implements Kind {
                 && !table.queues.get(FAILED).isOverLimit()
                 && table.queues.get(OUT).hasRoomForResults()
                 && table.queues.get(FAILED).hasRoomForResults()
-                && table.queues.getLast().hasRoomForResults();
+                && (table.queues.getLast().hasRoomForResults() || hasOnlyQueuedOnDisk());
         return hasMemory
                 ? hasCandidates()
                 : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty() && !awaitsReader(ready.element());
     }
+
+    /** Jobs that wait for their keys take as much room in the inlet, so they are no reason to begin fewer. */
+    private boolean hasOnlyQueuedOnDisk() { return table.store.pagedBytes() == 0 && table.store.queues().pagedBytes() > 0; }
 
     /** Its result may have to stay in its row until its key's earlier ones have been taken. */
     private boolean awaitsReader(Job job) {
@@ -555,7 +604,7 @@ final class Jobs implements Kind {
 
     private boolean mustWithdraw() {
         return offersAreOutdated
-                || (!ready.isEmpty() && !offered.isEmpty() && ready.element().id < offered.getLast().id);
+                || (!offered.isEmpty() && (awaitsQueue() || (!ready.isEmpty() && ready.element().id < offered.getLast().id)));
     }
 
     /** Their indexes are not used again, so a round that was planned on them falls short. */
@@ -888,6 +937,7 @@ final class Jobs implements Kind {
             line.finished.add(job);
             save(job, State.FINISHED, 0, List.of(table.render(output)));
         }
+ if (!refill(line.key)) { refilling.add(line.key); }
     }
 
     private static boolean mayLeave(Job job) {

@@ -187,7 +187,7 @@ final class Table {
 
     /** See {@link Effect.Row}. */
     void put(TableRow row, int keptItems) {
-        if (store.pagedBytes() > 0 && store.rows().ceiling(row.id) != null) {
+        if (store.pagedBytes() > 0 && store.rows().has(row.id)) {
             pager.release(row(row.id), keptItems);
         }
         row.heapItems.forEach(item -> item.keepDecoded(null));

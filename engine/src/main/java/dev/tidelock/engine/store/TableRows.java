@@ -1,5 +1,8 @@
 package dev.tidelock.engine.store;
 
+import java.util.Comparator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -15,14 +18,17 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link KeyedStore}'s rows, in the order of their ids, in which they must also be added. There may be millions, so they lie in one array with gaps. */
+/** A {@link KeyedStore}'s rows, in the order of their ids, in which most are added. There may be millions, so those lie in one array with gaps. */
 public final class TableRows {
     private static final int SPARE_PLACES = 8;
 
     /** By the highest id that each may have. Those in the array are higher. */
     private final NavigableMap<Long, RowShelf> shelves = new TreeMap<>();
 
-    private long[] ids = {};
+    /** Those that came after a higher id in the array. Only from level 3 on. */
+ private final NavigableMap<Long, TableRow> late = new TreeMap<>();
+
+ private long[] ids = {};
     private @Nullable TableRow[] rows = {};
     private int start;
     private int end;
@@ -30,10 +36,12 @@ public final class TableRows {
     private int shelvedSize;
 
     public int size() {
-        return size + shelvedSize;
-    }
+        return size + shelvedSize + late.size(); }
+
+ public boolean has(long id) { TableRow row = ceiling(id); return row != null && row.id == id; }
 
     public TableRow get(long id) {
+ if (isLate(id)) { return requireNonNull(late.get(id)); }
         RowShelf shelf = shelfOf(id);
         TableRow row = requireNonNull(shelf == null ? rows[search(id)] : shelf.ceiling(id));
         checkArgument(row.id == id, "there is no row %s", id);
@@ -42,6 +50,11 @@ public final class TableRows {
 
     /** The first row with at least that id. */
     public @Nullable TableRow ceiling(long id) {
+ TableRow inOrder = ceilingInOrder(id);
+ Map.Entry<Long, TableRow> other = late.ceilingEntry(id);
+ return other == null || (inOrder != null && inOrder.id < other.getKey()) ? inOrder : other.getValue(); }
+
+ private @Nullable TableRow ceilingInOrder(long id) {
         for (RowShelf shelf : hasShelves() ? shelves.tailMap(id).values() : List.<RowShelf>of()) {
             TableRow row = shelf.ceiling(id);
             if (row != null) {
@@ -89,8 +102,7 @@ public final class TableRows {
         }
         if (size >= Shelf.FEWEST) {
             shelves.putAll(write(inArray().iterator(), space));
-            shelvedSize += size;
-            size = 0;
+            shelvedSize += size + late.size(); late.clear(); size = 0;
             start = end;
             closeGaps();
         }
@@ -110,9 +122,12 @@ public final class TableRows {
         return found == null ? null : found.getValue();
     }
 
-    private Stream<TableRow> inArray() {
-        return Arrays.stream(rows, start, end).filter(Objects::nonNull);
-    }
+    private boolean isLate(long id) { return !late.isEmpty() && late.containsKey(id); }
+
+ /** With the late ones, in order. */
+ private Stream<TableRow> inArray() {
+   Stream<TableRow> inOrder = Arrays.stream(rows, start, end).filter(Objects::nonNull);
+   return late.isEmpty() ? inOrder : Streams.stream(Iterators.mergeSorted(List.of(inOrder.iterator(), late.values().iterator()), Comparator.comparingLong(row -> row.id))); }
 
     /** Returns the row that it replaces. */
     @Nullable
@@ -124,8 +139,8 @@ public final class TableRows {
             return replaced;
         }
         int place = search(row.id);
-        if (place < 0) {
-            checkArgument(-place - 1 == end, "row %s is added out of order", row.id);
+ if (isLate(row.id) || (place < 0 && -place - 1 != end)) { return late.put(row.id, row); }
+ if (place < 0) {
             if (end == rows.length) {
                 closeGaps();
             }
@@ -139,6 +154,7 @@ public final class TableRows {
     }
 
     TableRow remove(long id) {
+ if (isLate(id)) { return requireNonNull(late.remove(id)); }
         RowShelf shelf = shelfOf(id);
         if (shelf != null) {
             TableRow removed = requireNonNull(shelf.remove(id));
