@@ -1,5 +1,7 @@
 package dev.tidelock.bench;
 
+import java.util.Objects;
+import dev.tidelock.client.Caller;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
@@ -30,6 +32,9 @@ final class Actor {
     private @Nullable Writer writer;
     private @Nullable Source source;
     private @Nullable Reader reader;
+ private @Nullable Caller caller;
+ private volatile @Nullable Replies replies;
+ private long openedNanos;
 
     /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
     Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster) {
@@ -50,6 +55,12 @@ final class Actor {
 
     /** The library routes each put, as it would for any service, though this one has only one partition's. */
     void open() {
+ if (member.entry().role() == Role.CALL) {
+   openedNanos = System.nanoTime();
+   Port ask = putPort.whole();
+   caller = connection.caller(ask.toString(), new Port(ask.connector(), member.entry().to()).toString(), name, taken -> Objects.requireNonNull(replies).unawaited(taken));
+   portWriter = caller.requests();
+   return; }
         SessionOptions options = SessionOptions.throwaway(name);
         if (putPort.partition() != PartitionNames.NONE) {
             options = options.inPartitions(Set.of(putPort.partition()));
@@ -67,7 +78,8 @@ final class Actor {
         LiveChecker checker = stage.results().checker(member.port().connector());
         Relay relay = null;
         if (portWriter != null) {
-            writer = new Writer(member, stage, portWriter, checker.writer(putPort.name(), name, member.number()));
+            replies = caller == null ? null : new Replies(member, stage, caller, openedNanos);
+ writer = new Writer(member, stage, portWriter, replies, checker.writer(putPort.name(), name, member.number()));
             if (portReader == null) {
                 source = new Source(member, stage, writer, thread);
             } else {
@@ -88,11 +100,13 @@ final class Actor {
     }
 
     int outstandingPuts() {
-        return writer == null ? 0 : writer.outstanding();
+        Replies own = replies;
+ return own != null ? own.outstanding() : writer == null ? 0 : writer.outstanding();
     }
 
     long lastNewItemNanos() {
-        return reader == null ? 0 : reader.lastNewItemNanos();
+        Replies own = replies;
+ return own != null ? own.lastNanos() : reader == null ? 0 : reader.lastNewItemNanos();
     }
 
     /** Writers close before readers, so that a put which wins the race with its cancellation is still taken. */
@@ -107,8 +121,8 @@ final class Actor {
 
     /** Closes on the connection's own thread, so that no put or take is under way at that moment. */
     CompletableFuture<Void> close() {
-        Runnable closing = reader == null ? () -> {} : reader::closing;
-        return CompletableFuture.runAsync(closing, thread).thenComposeAsync(_ -> connection.closeAsync(), thread);
+        Runnable closing = reader == null ? () -> {} : reader::closing; Caller own = caller;
+ return CompletableFuture.runAsync(closing, thread).thenCompose(_ -> own == null ? CompletableFuture.completedFuture(null) : own.closeAsync()).thenComposeAsync(_ -> connection.closeAsync(), thread);
     }
 
     /** Call after closing. */
@@ -119,5 +133,6 @@ final class Actor {
         if (reader != null) {
             reader.report();
         }
+ Replies own = replies; if (own != null) { own.report(); }
     }
 }

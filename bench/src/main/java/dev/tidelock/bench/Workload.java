@@ -52,8 +52,10 @@ record Workload(
     enum Role {
         PUT,
         TAKE,
-        RELAY,
-        WORK;
+        RELAY, WORK, CALL;
+
+ /** Whether its clients make new items. */
+ boolean originates() { return this == PUT || this == CALL; }
 
         /** Whether its clients put something for each item that they take. */
         boolean answers() {
@@ -66,7 +68,15 @@ record Workload(
         }
     }
 
-    record Port(String connector, String name) {
+    /**
+  * What only an entry of callers has.
+  *
+  * @param zipf the skew among the callers of a port
+  * @param idle so many others of each port call once before the load
+  */
+ record Callers(double zipf, int idle) {}
+
+ record Port(String connector, String name) {
         Port in(int partition) {
             return new Port(PartitionNames.of(connector, partition), name);
         }
@@ -90,7 +100,7 @@ record Workload(
      * One entry of {@code load}. Numbers that the file leaves out are 0.
      *
      * @param takesPerSecond the limit for each port
-     * @param to where a relay or a worker puts
+     * @param to where a relay or a worker puts, or a caller takes
      * @param handler null unless it is of workers
      */
     record Entry(
@@ -104,7 +114,7 @@ record Workload(
             double takesPerSecond,
             ItemShape shape,
             String to,
-            @Nullable Handler handler,
+            @Nullable Handler handler, @Nullable Callers callers,
             Burst burst,
             @Nullable String site,
             @Nullable Duration timeout,

@@ -19,6 +19,10 @@ final class Writer {
     private final Stage stage;
     private final Timeline timeline;
     private final PortWriter port;
+
+ /** Null unless its puts are calls. */
+ private final @Nullable Replies replies;
+
     private final LiveChecker.Writer checker;
     private final KeyedChecker.@Nullable Writer keyed;
     private final History.@Nullable Log log;
@@ -31,7 +35,7 @@ final class Writer {
     private long acknowledgedAtStop;
     private boolean closing;
 
-    Writer(Member member, Stage stage, PortWriter port, LiveChecker.Writer checker) {
+    Writer(Member member, Stage stage, PortWriter port, @Nullable Replies replies, LiveChecker.Writer checker) { this.replies = replies;
         this.member = member;
         this.stage = stage;
         this.port = port;
@@ -80,11 +84,10 @@ final class Writer {
             id.dueMicros++;
             id.stamp(item, idAt);
         }
-        Put put = new Put(id.checkedId, id.index++, log == null ? null : value, dueNanos, nowNanos, onSettled);
-        if (member.putsPerSecond() > 0 && timeline.isMeasured(dueNanos)) {
+        Put put = new Put(id.checkedId, id.index++, log == null ? null : value, dueNanos, nowNanos, replies == null ? onSettled : () -> {}); if (member.putsPerSecond() > 0 && timeline.isMeasured(dueNanos)) {
             tally.openLoopDue++;
         }
-        port.put(value, member.entry().timeout(), put);
+        if (replies == null) { port.put(value, member.entry().timeout(), put); } else { replies.call(value, idAt, put.index, dueNanos, put, onSettled); }
     }
 
     /** Counts a put that fell due but never fitted the window. */
@@ -104,7 +107,7 @@ final class Writer {
     void report() {
         tally.worstClientP99 = tally.putWaits.getValueAtPercentile(99);
         tally.completionsByPort.put(member.putPort().toString(), tally.puts);
-        if (member.putsPerSecond() == 0 && member.entry().role() == Workload.Role.PUT) {
+        if (member.putsPerSecond() == 0 && member.entry().role().originates()) {
             tally.fewest = tally.puts;
             tally.most = tally.puts;
         }

@@ -87,7 +87,7 @@ public final class Caller implements AutoCloseable {
         return Futures.offLoop(reply(value, timeout), Futures.POOL);
     }
 
-    /** The cheapest form. Returns the request's {@code seq}. From a listener, call it only while there is {@link #room}. */
+    /** The cheapest form. Returns the request's {@code seq}. From a listener, call it only while the {@link #requests} have room. */
     public long call(Payload value, @Nullable Duration timeout, Listener listener) {
         int partition = spansPartitions ? writer.partitionOf(value) : 0;
         PortWriter own = byPartition.get(partition);
@@ -115,10 +115,8 @@ public final class Caller implements AutoCloseable {
         return request.number.seq();
     }
 
-    /** How many more requests can be sent without a wait. */
-    public int room() {
-        return writer.room();
-    }
+    /** The writer of its requests, for its figures. The reply to what is put there directly goes unawaited. */
+ public PortWriter requests() { return writer; }
 
     /** How many calls await their replies. */
     public int outstanding() {
@@ -134,8 +132,7 @@ public final class Caller implements AutoCloseable {
     public CompletableFuture<Void> closeAsync() {
         return CompletableFuture.allOf(writer.closeAsync(), reader.closeAsync())
                 .whenCompleteAsync(
-                        (nothing, error) -> fail(new TidelockException(Code.CLOSED, "the caller was closed")),
-                        Futures.POOL);
+                        (nothing, error) -> fail(new TidelockException(Code.CLOSED, "the caller was closed")), loop).whenCompleteAsync((nothing, error) -> {}, Futures.POOL);
     }
 
     private CompletableFuture<Payload> reply(Payload value, @Nullable Duration timeout) {
