@@ -34,14 +34,14 @@ public final class Caller implements AutoCloseable {
         void onFailure(RuntimeException error);
     }
 
-    private record Number(int partition, long seq) {}
+    private record Numbered(int partition, long seq) {}
 
     private final PortWriter writer;
     private final PortReader reader;
     private final ScheduledExecutorService loop;
     private final Consumer<Outcome.Completed> unawaited;
     private final boolean spansPartitions;
-    private final Map<Number, Request> awaited = new ConcurrentHashMap<>();
+    private final Map<Numbered, Request> awaited = new ConcurrentHashMap<>();
     private final Map<Integer, PortWriter> byPartition = new ConcurrentHashMap<>();
     private volatile @Nullable TidelockException failure;
 
@@ -100,7 +100,7 @@ public final class Caller implements AutoCloseable {
         // The session sends nothing while its lock is held, so the reply cannot come before it is awaited.
         synchronized (own.partitions.only()) {
             long seq = own.put(value, timeout, request);
-            request.number = new Number(partition, seq);
+            request.number = new Numbered(partition, seq);
             if (seq > 0) {
                 awaited.put(request.number, request);
             }
@@ -182,7 +182,7 @@ public final class Caller implements AutoCloseable {
             if (!(outcome instanceof Outcome.Completed taken)) {
                 return;
             }
-            Request request = awaited.remove(new Number(spansPartitions ? taken.partition() : 0, seqOf(taken.item())));
+            Request request = awaited.remove(new Numbered(spansPartitions ? taken.partition() : 0, seqOf(taken.item())));
             if (request == null) {
                 unawaited.accept(taken);
             } else {
@@ -203,7 +203,7 @@ public final class Caller implements AutoCloseable {
         final Listener listener;
 
         /** Its seq stays 0 if the caller was closed while it waited for room. */
-        volatile Number number = new Number(0, 0);
+        volatile Numbered number = new Numbered(0, 0);
 
         private volatile @Nullable Future<?> timer;
 

@@ -198,6 +198,10 @@ private final Set<String> refilling = new LinkedHashSet<>(0);
 
     private boolean maySpareRetries;
     private long nextResult;
+
+/** While a take that releases finished jobs waits for the results that came before it: the index past those. */
+private long resultsBeforeTake = Long.MAX_VALUE;
+
     private int undecidedRenewals;
     private int behindTheirKeys;
 
@@ -288,19 +292,13 @@ table.cursor = Math.max(table.cursor, inlet.items.start());
             lease(job);
         }
         saveReports();
-        forgetTaken(OUT);
-        forgetTaken(FAILED);
-        releaseFinished();
-        deferredHasRoom = !settleDeferred();
         nextResult = Math.max(nextResult, results.items.start());
-        for (Value result;
-                !deferredHasRoom
-                        && hasNewResults()
-                        && mayFinish()
-                        && (result = resultAt(nextResult)) != null
-                        && receive(JobResult.of(result), result.size()); ) {
-            nextResult++;
-        }
+ do {
+   boolean forgotOut = forgetTaken(OUT);
+   if (forgetTaken(FAILED) && forgotOut) { resultsBeforeTake = Long.MAX_VALUE; }
+   releaseFinished(); deferredHasRoom = !settleDeferred();
+   for (Value result; !deferredHasRoom && hasNewResults() && nextResult < resultsBeforeTake && mayFinish() && (result = resultAt(nextResult)) != null && receive(JobResult.of(result), result.size()); ) { nextResult++; }
+ } while (nextResult >= resultsBeforeTake);
         if (requeueDeferred()) {
             results.dropBefore(firstUnsettled());
         }
@@ -374,7 +372,7 @@ if (mustWithdraw() && work.undecided() == 0) {
 
     @Override
     public boolean awaitsRounds() {
-        return expiryAwaitsRounds || isStale(WORK);
+        return expiryAwaitsRounds || isStale(WORK) || resultsBeforeTake != Long.MAX_VALUE;
     }
 
     @Override
@@ -394,7 +392,7 @@ if (mustWithdraw() && work.undecided() == 0) {
 
     @Override
     public boolean hasMore(int end) {
-        return end >= WORK && (hasResultsToSettle() || (end == WORK ? mayOfferMore : !releasing.isEmpty()));
+        return end >= WORK && (hasResultsToSettle() || (end == WORK ? mayOfferMore : !releasing.isEmpty() || resultsBeforeTake != Long.MAX_VALUE));
     }
 
     @Override
@@ -958,11 +956,15 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
         save(job, State.LEAVING, 0, List.of());
     }
 
-    private void forgetTaken(int exit) {
+    /** Returns false if it must go on later, since jobs that earlier results finish are to reach their outlets first. */
+private boolean forgetTaken(int exit) {
         Deque<Job> jobs = leavingBy(exit);
         while (!jobs.isEmpty()
                 && jobs.element().time < table.queues.get(exit).items.start()) {
             Line line = jobs.element().line;
+ if (line.leaving == 1 && !line.finished.isEmpty()) {
+   resultsBeforeTake = Math.min(resultsBeforeTake, results.items.end() + results.outer.uses);
+   if (nextResult < resultsBeforeTake) { return false; } }
             table.drop(jobs.remove().id);
             line.leaving--;
             if (!line.finished.isEmpty()) {
@@ -974,7 +976,7 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
             } else if (line.leaving == 0 && line.unfinished.isEmpty()) {
                 lines.remove(line.key);
             }
-        }
+        } return true;
     }
 
     private void releaseFinished() {

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import com.google.common.primitives.Longs;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyQueue.Extent;
@@ -17,8 +18,7 @@ import java.util.SequencedSet;
  * extents so that their list stays short, and copies those that keep the private queue from shrinking.
  */
 final class QueuePager {
-    /** The queues keep so many times a buffer's head loose, and at most a sixteenth of their connector's limit. */
-    private static final int HEADS_KEPT = 4;
+    /** The queues keep as much loose as a buffer's head, and at most this part of their connector's limit. */
 
     private static final int LIMIT_SHARE = 16;
 
@@ -78,12 +78,7 @@ final class QueuePager {
     }
 
     private void pageOut() {
-        long keptBytes = Math.min(
-                evictedDownToBytes,
-                HEADS_KEPT
-                        * Math.min(
-                                table.part.context.host.chunks().headBytes(),
-                                table.part.backlog.maxBytes() / LIMIT_SHARE / HEADS_KEPT));
+        long keptBytes = Longs.min(evictedDownToBytes, table.part.context.host.chunks().headBytes(), table.part.backlog.maxBytes() / LIMIT_SHARE);
         // A queue that has been begun goes on, or a busy one would get an extent for each item.
         for (KeyQueue queue; queues().looseHeapBytes() > keptBytes && mayWrite(); ) {
             queue = queues().longestLoose();

@@ -96,6 +96,7 @@ final class HotKeyTest {
         assertThat(disk.cluster.count("extents_paged")).isZero();
 
         disk.cluster.host(0).machine.level = 3;
+ disk.cluster.open("in", "other").put(job("hot", -1));
         disk.run(500);
         assertThat(jobsOf(worker)).containsExactly("[\"hot\",0]", "[\"cold\",0]");
     }
