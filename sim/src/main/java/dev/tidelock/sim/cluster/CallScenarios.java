@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.verify.reference.RandomCalls;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Operation;
@@ -41,34 +42,11 @@ final class CallScenarios {
                     .replace("K>", pick(random, List.of("1>", "3>", "200>", "200>"))));
         }
         return random.nextInt(3) == 0
-                ? withStamps(RandomConnectors.generateMixed(random.nextLong()), random)
+                ? RandomCalls.addTo(RandomConnectors.generate(random.nextLong()), random)
                 : Scenario.compile(pick(random, SHAPES));
     }
 
     private static String pick(SplittableRandom random, List<String> options) {
         return options.get(random.nextInt(options.size()));
-    }
-
-    /** Most put ports get a stamp, and a transformer that gives the item on. Some get a reader of the stamps too. */
-    private static Connector withStamps(Connector plain, SplittableRandom random) {
-        List<String> nodes = new ArrayList<>(plain.nodes());
-        List<Channel> channels = new ArrayList<>(plain.channels());
-        List<Connector.Port> ports = new ArrayList<>();
-        for (Connector.Port port : plain.ports()) {
-            if (port.operation() == Operation.TAKE || random.nextInt(4) == 0) {
-                ports.add(port);
-                continue;
-            }
-            int entry = nodes.size();
-            nodes.addAll(List.of(port.name() + "put", port.name() + "stamped"));
-            ports.add(new Connector.Port(port.name(), entry, Operation.PUT));
-            channels.add(new Channel(new Primitive.Stamp(), List.of(entry), List.of(entry + 1), ""));
-            channels.add(new Channel(
-                    new Primitive.Transformer("value.value"), List.of(entry + 1), List.of(port.node()), ""));
-            if (random.nextBoolean()) {
-                ports.add(new Connector.Port(port.name() + "seen", entry + 1, Operation.TAKE));
-            }
-        }
-        return new Connector(nodes, ports, channels);
     }
 }

@@ -35,11 +35,11 @@ final class Cases {
         runSeeds(usualCases, seed -> runOne(seed, property));
     }
 
-    /** On {@linkplain RandomConnectors#generateMixed mixed} connectors. Those with keyed buffers need an engine, and are left out. */
+    /** On {@linkplain RandomConnectors#generateMixed mixed} connectors. Those with keyed buffers or stamps need an engine, and are left out. */
     void runMixed(long usualCases, BiConsumer<Connector, Random> property) {
         runSeeds(usualCases, seed -> {
             Connector connector = RandomConnectors.generateMixed(seed);
-            if (connector.channels().stream().noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed)) {
+            if (connector.channels().stream().noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed || channel.primitive() instanceof Primitive.Stamp)) {
                 property.accept(connector, random(seed));
             }
         });
