@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Jobs wait in the inlet, and are numbered by their places there. The table's cursor scans it only as far as workers need. Each job that it has
  * passed has a row, whose marks are its {@link State}, its attempts and its ticket's serial. A row's items are the job and its errors,
- * but a job that waits for its key has none, and stays in the inlet. The key's further jobs go to its {@linkplain QueuesByKey queue} instead,
- * with their numbers as tags, and get their rows as the earlier ones finish.
+ * but a key's third and further jobs go to its {@linkplain QueuesByKey queue} instead, with their numbers as tags, and get their rows as the
+ * earlier ones finish. Before level 3, each job that waits for its key has a row without items, and stays in the inlet.
  *
  * <pre>
  *   WAITING -> OFFERED -> LEASED -> FINISHED -> LEAVING
@@ -535,7 +535,7 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
                 }
                 offered.add(job);
                 work.add(table.render(workOf(job, job.attempts + 1, value)));
-            } else {
+            } else if (hasQueues()) { inlet.recall(job.id); save(job, State.WAITING, 0, List.of(value)); } else {
                 save(job, State.WAITING, 0, List.of());
                 passedOver.add(job);
             }

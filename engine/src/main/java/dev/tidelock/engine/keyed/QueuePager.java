@@ -18,7 +18,7 @@ import java.util.SequencedSet;
  * extents so that their list stays short, and copies those that keep the private queue from shrinking.
  */
 final class QueuePager {
-    /** The queues keep as much loose as a buffer's head, and at most this part of their connector's limit. */
+    /** The queues keep half as much loose as a buffer's head, and at most this part of their connector's limit. */
 
     private static final int LIMIT_SHARE = 16;
 
@@ -78,7 +78,7 @@ final class QueuePager {
     }
 
     private void pageOut() {
-        long keptBytes = Longs.min(evictedDownToBytes, table.part.context.host.chunks().headBytes(), table.part.backlog.maxBytes() / LIMIT_SHARE);
+        long keptBytes = Longs.min(evictedDownToBytes, table.part.context.host.chunks().headBytes() / 2, table.part.backlog.maxBytes() / LIMIT_SHARE);
         // A queue that has been begun goes on, or a busy one would get an extent for each item.
         for (KeyQueue queue; queues().looseHeapBytes() > keptBytes && mayWrite(); ) {
             queue = queues().longestLoose();

@@ -182,7 +182,7 @@ public final class TableRows {
         if (start == end || id > ids[end - 1]) {
             return -end - 1;
         }
-        int earliest = (int) Math.max(start, end - 1 - (ids[end - 1] - id));
+        int earliest = id <= ids[start] ? start : (int) Math.max(start, end - 1 - (ids[end - 1] - id));
         return ids[earliest] == id ? earliest : Arrays.binarySearch(ids, earliest, end, id);
     }
 
