@@ -1,10 +1,9 @@
 package dev.tidelock.bench;
 
-import java.util.Objects;
-import dev.tidelock.client.Caller;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
+import dev.tidelock.client.Caller;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
@@ -13,6 +12,7 @@ import dev.tidelock.client.Tidelock;
 import dev.tidelock.keys.KeyHash;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.verify.LiveChecker;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,9 +32,9 @@ final class Actor {
     private @Nullable Writer writer;
     private @Nullable Source source;
     private @Nullable Reader reader;
- private @Nullable Caller caller;
- private volatile @Nullable Replies replies;
- private long openedNanos;
+    private @Nullable Caller caller;
+    private volatile @Nullable Replies replies;
+    private long openedNanos;
 
     /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
     Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster) {
@@ -55,12 +55,17 @@ final class Actor {
 
     /** The library routes each put, as it would for any service, though this one has only one partition's. */
     void open() {
- if (member.entry().role() == Role.CALL) {
-   openedNanos = System.nanoTime();
-   Port ask = putPort.whole();
-   caller = connection.caller(ask.toString(), new Port(ask.connector(), member.entry().to()).toString(), name, taken -> Objects.requireNonNull(replies).unawaited(taken));
-   portWriter = caller.requests();
-   return; }
+        if (member.entry().role() == Role.CALL) {
+            openedNanos = System.nanoTime();
+            Port ask = putPort.whole();
+            caller = connection.caller(
+                    ask.toString(),
+                    new Port(ask.connector(), member.entry().to()).toString(),
+                    name,
+                    taken -> Objects.requireNonNull(replies).unawaited(taken));
+            portWriter = caller.requests();
+            return;
+        }
         SessionOptions options = SessionOptions.throwaway(name);
         if (putPort.partition() != PartitionNames.NONE) {
             options = options.inPartitions(Set.of(putPort.partition()));
@@ -79,7 +84,8 @@ final class Actor {
         Relay relay = null;
         if (portWriter != null) {
             replies = caller == null ? null : new Replies(member, stage, caller, openedNanos);
- writer = new Writer(member, stage, portWriter, replies, checker.writer(putPort.name(), name, member.number()));
+            writer = new Writer(
+                    member, stage, portWriter, replies, checker.writer(putPort.name(), name, member.number()));
             if (portReader == null) {
                 source = new Source(member, stage, writer, thread);
             } else {
@@ -101,12 +107,12 @@ final class Actor {
 
     int outstandingPuts() {
         Replies own = replies;
- return own != null ? own.outstanding() : writer == null ? 0 : writer.outstanding();
+        return own != null ? own.outstanding() : writer == null ? 0 : writer.outstanding();
     }
 
     long lastNewItemNanos() {
         Replies own = replies;
- return own != null ? own.lastNanos() : reader == null ? 0 : reader.lastNewItemNanos();
+        return own != null ? own.lastNanos() : reader == null ? 0 : reader.lastNewItemNanos();
     }
 
     /** Writers close before readers, so that a put which wins the race with its cancellation is still taken. */
@@ -121,8 +127,11 @@ final class Actor {
 
     /** Closes on the connection's own thread, so that no put or take is under way at that moment. */
     CompletableFuture<Void> close() {
-        Runnable closing = reader == null ? () -> {} : reader::closing; Caller own = caller;
- return CompletableFuture.runAsync(closing, thread).thenCompose(_ -> own == null ? CompletableFuture.completedFuture(null) : own.closeAsync()).thenComposeAsync(_ -> connection.closeAsync(), thread);
+        Runnable closing = reader == null ? () -> {} : reader::closing;
+        Caller own = caller;
+        return CompletableFuture.runAsync(closing, thread)
+                .thenCompose(_ -> own == null ? CompletableFuture.completedFuture(null) : own.closeAsync())
+                .thenComposeAsync(_ -> connection.closeAsync(), thread);
     }
 
     /** Call after closing. */
@@ -133,6 +142,9 @@ final class Actor {
         if (reader != null) {
             reader.report();
         }
- Replies own = replies; if (own != null) { own.report(); }
+        Replies own = replies;
+        if (own != null) {
+            own.report();
+        }
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidelock.bench;
 
-import java.util.IdentityHashMap;
 import dev.tidelock.bench.Workload.Division;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.bench.Workload.Port;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,7 @@ final class ClientPlan {
     private final double rate;
     private final long seed;
     private final Map<Integer, Draw> latestDraws = new HashMap<>();
- private final IdentityHashMap<Entry, Double> meanWeights = new IdentityHashMap<>();
+    private final IdentityHashMap<Entry, Double> meanWeights = new IdentityHashMap<>();
     private final Map<String, Integer> partitionCounts = new HashMap<>();
 
     /** Each partition, and each connector without any, with its place among them. */
@@ -132,7 +132,8 @@ final class ClientPlan {
                             own,
                             client,
                             slice,
-                            putsPerSecond * slice.share() * weight(entry, client), site));
+                            putsPerSecond * slice.share() * weight(entry, client),
+                            site));
                 }
             }
         }
@@ -173,13 +174,23 @@ final class ClientPlan {
                 (_, last) ->
                         last != null && last.number() == draw ? last : new Draw(draw, shares(member.entry(), draw)));
         return rateOfEach(member.entry(), member.port().whole(), drawn.shares())
-                * member.slice().share() * weight(member.entry(), member.client()); }
+                * member.slice().share()
+                * weight(member.entry(), member.client());
+    }
 
- /** A client's rate, over the mean of its port's. */
- private double weight(Entry entry, int client) {
-   double zipf = entry.callers() == null ? 0 : entry.callers().zipf();
-   return zipf == 0 ? 1 : Math.pow(client + 1, -zipf) / meanWeights.computeIfAbsent(entry, _ -> IntStream.rangeClosed(1, entry.clients()).mapToDouble(rank -> Math.pow(rank, -zipf)).average().orElseThrow());
- }
+    /** A client's rate, over the mean of its port's. */
+    private double weight(Entry entry, int client) {
+        double zipf = entry.callers() == null ? 0 : entry.callers().zipf();
+        return zipf == 0
+                ? 1
+                : Math.pow(client + 1, -zipf)
+                        / meanWeights.computeIfAbsent(
+                                entry,
+                                _ -> IntStream.rangeClosed(1, entry.clients())
+                                        .mapToDouble(rank -> Math.pow(rank, -zipf))
+                                        .average()
+                                        .orElseThrow());
+    }
 
     private double rateOfEach(Entry entry, Port port, Map<Port, Double> shares) {
         return rate * entry.share() * shares.getOrDefault(port, 0.0) / entry.clients();

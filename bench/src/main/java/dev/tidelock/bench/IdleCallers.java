@@ -28,7 +28,12 @@ final class IdleCallers {
     private IdleCallers() {}
 
     /** A port's are the task of the process that has its first caller. */
-static void comeAndGo(Workload workload, List<Member> members, BenchOptions options) throws InterruptedException { for (Member member : members) { Workload.Callers callers = member.entry().callers(); int count = callers == null ? 0 : callers.idle(); if (count > 0 && member.client() == 0) { Port ask = member.port().whole();
+    static void comeAndGo(Workload workload, List<Member> members, BenchOptions options) throws InterruptedException {
+        for (Member member : members) {
+            Workload.Callers callers = member.entry().callers();
+            int count = callers == null ? 0 : callers.idle();
+            if (count > 0 && member.client() == 0) {
+                Port ask = member.port().whole();
                 options.say(count + " idle callers call " + ask);
                 try (Tidelock cluster = Tidelock.connect(options.cluster.withConnectTimeout(PATIENCE))) {
                     Semaphore served = new Semaphore(0);

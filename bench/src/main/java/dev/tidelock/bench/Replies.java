@@ -49,7 +49,7 @@ final class Replies {
     void call(Payload request, int idAt, long index, long dueNanos, Callback put, Runnable onOver) {
         byte[] id = request.bytes().substring(idAt, idAt + ItemId.LENGTH).toByteArray();
         Call call = new Call(id, index, dueNanos, put, onOver);
- call.seq = caller.call(request, member.entry().timeout(), call);
+        call.seq = caller.call(request, member.entry().timeout(), call);
     }
 
     /** A reply for which no call waits is a second one, or another's, unless calls can time out. */
@@ -93,7 +93,7 @@ final class Replies {
         private final Callback put;
         private final Runnable onOver;
         long seq;
-private boolean isSettled;
+        private boolean isSettled;
         private boolean isIn;
 
         Call(byte[] id, long index, long dueNanos, Callback put, Runnable onOver) {

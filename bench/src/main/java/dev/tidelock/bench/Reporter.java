@@ -1,7 +1,5 @@
 package dev.tidelock.bench;
 
-import java.util.stream.Stream;
-import dev.tidelock.verify.Violation;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -12,11 +10,13 @@ import dev.tidelock.model.Json;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
+import dev.tidelock.verify.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Turns results into the report. */
@@ -59,7 +59,11 @@ final class Reporter {
         // The search would only find again what the sums have found.
         Map<String, Findings> searched = results.transcript.check(name -> byConnector.getOrDefault(name, 0L) == 0);
         searched.forEach((name, found) -> byConnector.merge(name, found.count(), Long::sum));
-        Findings findings = Findings.of(List.of(live, Findings.of(searched.values()), new Findings(List.of(), gaps), ofCalls(IntStream.range(0, load.size()).boxed().toList())));
+        Findings findings = Findings.of(List.of(
+                live,
+                Findings.of(searched.values()),
+                new Findings(List.of(), gaps),
+                ofCalls(IntStream.range(0, load.size()).boxed().toList())));
         report.put("violations", findings.count());
         report.put("drained", results.drained && live.undecided().isEmpty());
         for (int i = 0; i < load.size(); i++) {
@@ -69,7 +73,8 @@ final class Reporter {
                     .flatMap(name -> results.clientPlan.connectorsOf(name).stream())
                     .mapToLong(name -> byConnector.getOrDefault(name, 0L))
                     .sum();
-            ((ObjectNode) report.path("entries").path(i)).put("violations", count + ofCalls(List.of(i)).count());
+            ((ObjectNode) report.path("entries").path(i))
+                    .put("violations", count + ofCalls(List.of(i)).count());
         }
         List<String> misses = misses(report);
         report.put("held", misses.isEmpty());
@@ -87,14 +92,27 @@ final class Reporter {
     }
 
     private Findings ofCalls(List<Integer> entries) {
- Tally tally = sum(entries);
- return new Findings(Stream.of(
-   new Violation(Violation.Kind.CORRUPTED, tally.wrongReplies, "a call got a reply without its request's id"),
-   new Violation(Violation.Kind.DOUBLED, tally.strayReplies, "a caller got a reply for which no call waited"),
-   new Violation(Violation.Kind.LOST, results.drained ? tally.missingReplies : 0, "an acknowledged call got no reply"))
-   .filter(violation -> violation.count() > 0).toList(), List.of()); }
+        Tally tally = sum(entries);
+        return new Findings(
+                Stream.of(
+                                new Violation(
+                                        Violation.Kind.CORRUPTED,
+                                        tally.wrongReplies,
+                                        "a call got a reply without its request's id"),
+                                new Violation(
+                                        Violation.Kind.DOUBLED,
+                                        tally.strayReplies,
+                                        "a caller got a reply for which no call waited"),
+                                new Violation(
+                                        Violation.Kind.LOST,
+                                        results.drained ? tally.missingReplies : 0,
+                                        "an acknowledged call got no reply"))
+                        .filter(violation -> violation.count() > 0)
+                        .toList(),
+                List.of());
+    }
 
- private ObjectNode figures() {
+    private ObjectNode figures() {
         ObjectNode report = Json.MAPPER.createObjectNode();
         describe(report, IntStream.range(0, load.size()).boxed().toList());
         report.put("seed", results.setting.seed()).put("seconds", seconds).put("drained", results.drained);

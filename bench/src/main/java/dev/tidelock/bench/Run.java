@@ -79,7 +79,7 @@ final class Run {
                 results.clientPlan.connectorsOf(deployment.name()).forEach(results.transcript::noteNew);
             }
         });
-IdleCallers.comeAndGo(workload, members, options);
+        IdleCallers.comeAndGo(workload, members, options);
         Cluster.Status status = cluster.status();
         Set<String> connectors = deployments.stream()
                 .flatMap(deployment -> results.clientPlan.connectorsOf(deployment.name()).stream())

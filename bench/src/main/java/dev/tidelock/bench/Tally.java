@@ -25,10 +25,10 @@ final class Tally {
     long takesAfterStop;
     long worstClientP99;
 
-// Of callers, in the whole run.
- long wrongReplies;
- long strayReplies;
- long missingReplies;
+    // Of callers, in the whole run.
+    long wrongReplies;
+    long strayReplies;
+    long missingReplies;
     /** Completions of the worst and best served closed-loop writers. */
     long fewest = Long.MAX_VALUE;
 
@@ -53,7 +53,10 @@ final class Tally {
         unanswered += other.unanswered;
         openLoopDue += other.openLoopDue;
         openLoopPuts += other.openLoopPuts;
-        takesAfterStop += other.takesAfterStop; wrongReplies += other.wrongReplies; strayReplies += other.strayReplies; missingReplies += other.missingReplies;
+        takesAfterStop += other.takesAfterStop;
+        wrongReplies += other.wrongReplies;
+        strayReplies += other.strayReplies;
+        missingReplies += other.missingReplies;
         worstClientP99 = Math.max(worstClientP99, other.worstClientP99);
         fewest = Math.min(fewest, other.fewest);
         most = Math.max(most, other.most);

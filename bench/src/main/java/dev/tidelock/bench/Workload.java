@@ -52,10 +52,14 @@ record Workload(
     enum Role {
         PUT,
         TAKE,
-        RELAY, WORK, CALL;
+        RELAY,
+        WORK,
+        CALL;
 
- /** Whether its clients make new items. */
- boolean originates() { return this == PUT || this == CALL; }
+        /** Whether its clients make new items. */
+        boolean originates() {
+            return this == PUT || this == CALL;
+        }
 
         /** Whether its clients put something for each item that they take. */
         boolean answers() {
@@ -69,14 +73,14 @@ record Workload(
     }
 
     /**
-  * What only an entry of callers has.
-  *
-  * @param zipf the skew among the callers of a port
-  * @param idle so many others of each port call once before the load
-  */
- record Callers(double zipf, int idle) {}
+     * What only an entry of callers has.
+     *
+     * @param zipf the skew among the callers of a port
+     * @param idle so many others of each port call once before the load
+     */
+    record Callers(double zipf, int idle) {}
 
- record Port(String connector, String name) {
+    record Port(String connector, String name) {
         Port in(int partition) {
             return new Port(PartitionNames.of(connector, partition), name);
         }
@@ -114,7 +118,8 @@ record Workload(
             double takesPerSecond,
             ItemShape shape,
             String to,
-            @Nullable Handler handler, @Nullable Callers callers,
+            @Nullable Handler handler,
+            @Nullable Callers callers,
             Burst burst,
             @Nullable String site,
             @Nullable Duration timeout,

@@ -1,7 +1,7 @@
 package dev.tidelock.bench;
 
-import dev.tidelock.bench.Workload.Callers;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidelock.bench.Workload.Callers;
 import dev.tidelock.bench.Workload.Deployment;
 import dev.tidelock.bench.Workload.Division;
 import dev.tidelock.bench.Workload.Entry;
@@ -36,17 +36,22 @@ final class WorkloadFile {
     private static final int MAX_COPIES = 10_000;
     static final int MAX_CLIENTS = 100_000;
     private static final int MAX_IDLE = 10_000_000;
-private static final int MAX_RATE = 1_000_000_000;
+    private static final int MAX_RATE = 1_000_000_000;
     private static final int MAX_MILLIS = 86_400_000;
     private static final int DEFAULT_CONCURRENCY = 1024;
     private static final int DEFAULT_BYTES = 128;
     private static final List<String> COMMON_KEYS = List.of("clients", "window", "site", "timeoutMs", "burst");
     private static final Map<Role, List<String>> OWN_KEYS = Map.of(
-            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields", "keys", "firstKey", "keyZipf"),
-            Role.CALL, List.of("call", "from", "share", "zipf", "callerZipf", "idle", "bytes", "fields", "keys", "keyZipf"),
-Role.TAKE, List.of("take", "rate"),
-            Role.RELAY, List.of("relay", "to", "rate"),
-            Role.WORK, List.of("work", "to", "rate", "fails", "abandons"));
+            Role.PUT,
+            List.of("put", "share", "zipf", "bytes", "fields", "keys", "firstKey", "keyZipf"),
+            Role.CALL,
+            List.of("call", "from", "share", "zipf", "callerZipf", "idle", "bytes", "fields", "keys", "keyZipf"),
+            Role.TAKE,
+            List.of("take", "rate"),
+            Role.RELAY,
+            List.of("relay", "to", "rate"),
+            Role.WORK,
+            List.of("work", "to", "rate", "fails", "abandons"));
 
     private final Map<String, Deployment> deployments = new LinkedHashMap<>();
     private long clientCount;
@@ -144,7 +149,8 @@ Role.TAKE, List.of("take", "rate"),
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> yaml.mapping().containsKey(candidate.key()))
                 .findFirst()
-                .orElseThrow(() -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work' or 'call'"));
+                .orElseThrow(
+                        () -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work' or 'call'"));
         Map<String, Yaml> keys =
                 yaml.mapping(Stream.concat(OWN_KEYS.getOrDefault(role, List.of()).stream(), COMMON_KEYS.stream())
                         .toList());
@@ -180,8 +186,11 @@ Role.TAKE, List.of("take", "rate"),
                 optional(keys, "zipf", value -> value.number(0, 100), 0.0),
                 optional(keys, "rate", WorkloadFile::positive, 0.0),
                 shape,
-                role.answers() ? otherPort(yaml.required("to"), Operation.PUT, ports) : role == Role.CALL ? otherPort(yaml.required("from"), Operation.TAKE, ports) : "",
-                role == Role.WORK ? new Handler(share(keys, "fails"), share(keys, "abandons")) : null, role == Role.CALL ? callers(yaml, keys, ports) : null,
+                role.answers()
+                        ? otherPort(yaml.required("to"), Operation.PUT, ports)
+                        : role == Role.CALL ? otherPort(yaml.required("from"), Operation.TAKE, ports) : "",
+                role == Role.WORK ? new Handler(share(keys, "fails"), share(keys, "abandons")) : null,
+                role == Role.CALL ? callers(yaml, keys, ports) : null,
                 optional(keys, "burst", WorkloadFile::burst, Burst.ALWAYS),
                 text(keys, "site"),
                 timeout == null ? null : Duration.ofMillis(timeout.integer(0, MAX_MILLIS)),
@@ -231,17 +240,24 @@ Role.TAKE, List.of("take", "rate"),
     }
 
     private Callers callers(Yaml yaml, Map<String, Yaml> keys, List<Port> ports) {
- for (Port port : ports) {
-   Division division = Objects.requireNonNull(deployments.get(port.connector())).division();
-   if (division != null && division.key() != null) { throw yaml.fault("a caller stays in one partition, so leave out the 'key' of " + port.connector()); }
- }
- return new Callers(optional(keys, "callerZipf", value -> value.number(0, 100), 0.0), optional(keys, "idle", value -> value.integer(0, MAX_IDLE), 0));
- }
+        for (Port port : ports) {
+            Division division =
+                    Objects.requireNonNull(deployments.get(port.connector())).division();
+            if (division != null && division.key() != null) {
+                throw yaml.fault("a caller stays in one partition, so leave out the 'key' of " + port.connector());
+            }
+        }
+        return new Callers(
+                optional(keys, "callerZipf", value -> value.number(0, 100), 0.0),
+                optional(keys, "idle", value -> value.integer(0, MAX_IDLE), 0));
+    }
 
- private String otherPort(Yaml to, Operation operation, List<Port> sources) { var others = ports(operation).collect(Collectors.toSet());
+    private String otherPort(Yaml to, Operation operation, List<Port> sources) {
+        var others = ports(operation).collect(Collectors.toSet());
         for (Port source : sources) {
             if (!others.contains(new Port(source.connector(), to.text()))) {
-                throw to.fault(source.connector() + " has no " + (operation == Operation.PUT ? "input" : "output") + " named '" + to.text() + "'");
+                throw to.fault(source.connector() + " has no " + (operation == Operation.PUT ? "input" : "output")
+                        + " named '" + to.text() + "'");
             }
         }
         return to.text();

@@ -20,8 +20,8 @@ final class Writer {
     private final Timeline timeline;
     private final PortWriter port;
 
- /** Null unless its puts are calls. */
- private final @Nullable Replies replies;
+    /** Null unless its puts are calls. */
+    private final @Nullable Replies replies;
 
     private final LiveChecker.Writer checker;
     private final KeyedChecker.@Nullable Writer keyed;
@@ -35,7 +35,8 @@ final class Writer {
     private long acknowledgedAtStop;
     private boolean closing;
 
-    Writer(Member member, Stage stage, PortWriter port, @Nullable Replies replies, LiveChecker.Writer checker) { this.replies = replies;
+    Writer(Member member, Stage stage, PortWriter port, @Nullable Replies replies, LiveChecker.Writer checker) {
+        this.replies = replies;
         this.member = member;
         this.stage = stage;
         this.port = port;
@@ -84,10 +85,21 @@ final class Writer {
             id.dueMicros++;
             id.stamp(item, idAt);
         }
-        Put put = new Put(id.checkedId, id.index++, log == null ? null : value, dueNanos, nowNanos, replies == null ? onSettled : () -> {}); if (member.putsPerSecond() > 0 && timeline.isMeasured(dueNanos)) {
+        Put put = new Put(
+                id.checkedId,
+                id.index++,
+                log == null ? null : value,
+                dueNanos,
+                nowNanos,
+                replies == null ? onSettled : () -> {});
+        if (member.putsPerSecond() > 0 && timeline.isMeasured(dueNanos)) {
             tally.openLoopDue++;
         }
-        if (replies == null) { port.put(value, member.entry().timeout(), put); } else { replies.call(value, idAt, put.index, dueNanos, put, onSettled); }
+        if (replies == null) {
+            port.put(value, member.entry().timeout(), put);
+        } else {
+            replies.call(value, idAt, put.index, dueNanos, put, onSettled);
+        }
     }
 
     /** Counts a put that fell due but never fitted the window. */

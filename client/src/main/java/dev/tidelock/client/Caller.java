@@ -116,7 +116,9 @@ public final class Caller implements AutoCloseable {
     }
 
     /** The writer of its requests, for its figures. The reply to what is put there directly goes unawaited. */
- public PortWriter requests() { return writer; }
+    public PortWriter requests() {
+        return writer;
+    }
 
     /** How many calls await their replies. */
     public int outstanding() {
@@ -132,7 +134,8 @@ public final class Caller implements AutoCloseable {
     public CompletableFuture<Void> closeAsync() {
         return CompletableFuture.allOf(writer.closeAsync(), reader.closeAsync())
                 .whenCompleteAsync(
-                        (nothing, error) -> fail(new TidelockException(Code.CLOSED, "the caller was closed")), loop).whenCompleteAsync((nothing, error) -> {}, Futures.POOL);
+                        (nothing, error) -> fail(new TidelockException(Code.CLOSED, "the caller was closed")), loop)
+                .whenCompleteAsync((nothing, error) -> {}, Futures.POOL);
     }
 
     private CompletableFuture<Payload> reply(Payload value, @Nullable Duration timeout) {
@@ -182,7 +185,8 @@ public final class Caller implements AutoCloseable {
             if (!(outcome instanceof Outcome.Completed taken)) {
                 return;
             }
-            Request request = awaited.remove(new Numbered(spansPartitions ? taken.partition() : 0, seqOf(taken.item())));
+            Request request =
+                    awaited.remove(new Numbered(spansPartitions ? taken.partition() : 0, seqOf(taken.item())));
             if (request == null) {
                 unawaited.accept(taken);
             } else {

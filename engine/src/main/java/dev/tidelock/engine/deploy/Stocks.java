@@ -1,6 +1,5 @@
 package dev.tidelock.engine.deploy;
 
-import dev.tidelock.engine.store.KeyQueue;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -11,6 +10,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
@@ -105,7 +105,14 @@ public final class Stocks {
         // A job's row gets its place in the inlet as its id.
         Items inlet = keyed.outer.getFirst().items();
         long next = jobs ? inlet.end() : keyed.tally().cursor();
-        long first = keyed.queues().all().stream().mapToLong(KeyQueue::leastTag).reduce(keyed.rows().stream().mapToLong(row -> row.id).findFirst().orElse(next), Math::min);
+        long first = keyed.queues().all().stream()
+                .mapToLong(KeyQueue::leastTag)
+                .reduce(
+                        keyed.rows().stream()
+                                .mapToLong(row -> row.id)
+                                .findFirst()
+                                .orElse(next),
+                        Math::min);
         return new Stock.Span(Math.min(jobs ? inlet.start() : next, first), next);
     }
 

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.keyed;
 
-import dev.tidelock.engine.store.KeyQueue;
 import static dev.tidelock.model.Primitive.Jobs.FAILED;
 import static dev.tidelock.model.Primitive.Jobs.IN;
 import static dev.tidelock.model.Primitive.Jobs.OUT;
@@ -12,6 +11,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Primitive;
@@ -55,7 +55,6 @@ final class Jobs implements Kind {
 
     /** So many unfinished jobs of one key have rows. The next is thus read from the disk while the one before it runs. */
     private static final int ROWS_OF_A_KEY = 2;
-
 
     private static final int MOST_OFFERED = 4096;
     private static final int RESULT_PLACES = 1 << 16;
@@ -156,13 +155,13 @@ final class Jobs implements Kind {
     private final DeepReader cache;
     private final DeepReader resultCache;
     private final WorkTrail trail;
- private final QueuesByKey queued;
+    private final QueuesByKey queued;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
 
-/** The keys whose queues have jobs that should have rows, and are being read. */
-private final Set<String> refilling = new LinkedHashSet<>(0);
+    /** The keys whose queues have jobs that should have rows, and are being read. */
+    private final Set<String> refilling = new LinkedHashSet<>(0);
 
     private final PriorityQueue<Job> ready = new PriorityQueue<>(Comparator.comparingLong(job -> job.id));
     private final PriorityQueue<Job> postponed = new PriorityQueue<>(Comparator.comparingLong(this::retryNanos));
@@ -199,8 +198,8 @@ private final Set<String> refilling = new LinkedHashSet<>(0);
     private boolean maySpareRetries;
     private long nextResult;
 
-/** While a take that releases finished jobs waits for the results that came before it: the index past those. */
-private long resultsBeforeTake = Long.MAX_VALUE;
+    /** While a take that releases finished jobs waits for the results that came before it: the index past those. */
+    private long resultsBeforeTake = Long.MAX_VALUE;
 
     private int undecidedRenewals;
     private int behindTheirKeys;
@@ -232,8 +231,8 @@ private long resultsBeforeTake = Long.MAX_VALUE;
         cache = new DeepReader(inlet, table.part);
         resultCache = new DeepReader(results, table.part);
         queued = table.useQueuesByKey(_ -> {});
- table.store.queues().all().forEach(queue -> refilling.add(queue.key));
-table.cursor = Math.max(table.cursor, inlet.items.start());
+        table.store.queues().all().forEach(queue -> refilling.add(queue.key));
+        table.cursor = Math.max(table.cursor, inlet.items.start());
         List<Job> all = table.store.rows().stream().map(this::restore).toList();
         all.stream()
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
@@ -293,12 +292,23 @@ table.cursor = Math.max(table.cursor, inlet.items.start());
         }
         saveReports();
         nextResult = Math.max(nextResult, results.items.start());
- do {
-   boolean forgotOut = forgetTaken(OUT);
-   if (forgetTaken(FAILED) && forgotOut) { resultsBeforeTake = Long.MAX_VALUE; }
-   releaseFinished(); deferredHasRoom = !settleDeferred();
-   for (Value result; !deferredHasRoom && hasNewResults() && nextResult < resultsBeforeTake && mayFinish() && (result = resultAt(nextResult)) != null && receive(JobResult.of(result), result.size()); ) { nextResult++; }
- } while (nextResult >= resultsBeforeTake);
+        do {
+            boolean forgotOut = forgetTaken(OUT);
+            if (forgetTaken(FAILED) && forgotOut) {
+                resultsBeforeTake = Long.MAX_VALUE;
+            }
+            releaseFinished();
+            deferredHasRoom = !settleDeferred();
+            for (Value result;
+                    !deferredHasRoom
+                            && hasNewResults()
+                            && nextResult < resultsBeforeTake
+                            && mayFinish()
+                            && (result = resultAt(nextResult)) != null
+                            && receive(JobResult.of(result), result.size()); ) {
+                nextResult++;
+            }
+        } while (nextResult >= resultsBeforeTake);
         if (requeueDeferred()) {
             results.dropBefore(firstUnsettled());
         }
@@ -339,7 +349,7 @@ table.cursor = Math.max(table.cursor, inlet.items.start());
             ready.add(due);
         }
         refilling.removeIf(this::refill);
-if (mustWithdraw() && work.undecided() == 0) {
+        if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
         }
         boolean done = offer();
@@ -392,7 +402,9 @@ if (mustWithdraw() && work.undecided() == 0) {
 
     @Override
     public boolean hasMore(int end) {
-        return end >= WORK && (hasResultsToSettle() || (end == WORK ? mayOfferMore : !releasing.isEmpty() || resultsBeforeTake != Long.MAX_VALUE));
+        return end >= WORK
+                && (hasResultsToSettle()
+                        || (end == WORK ? mayOfferMore : !releasing.isEmpty() || resultsBeforeTake != Long.MAX_VALUE));
     }
 
     @Override
@@ -428,7 +440,7 @@ if (mustWithdraw() && work.undecided() == 0) {
                 .limit(listing.limit)
                 .forEach(row -> list(row, listing));
         queued.list(key, listing, (_, job) -> showWaiting(job));
-listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), Jobs::showWaiting);
+        listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), Jobs::showWaiting);
     }
 
     private void list(TableRow row, Listing listing) {
@@ -460,7 +472,8 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
                         - unfinished.size()
                         - leavingBy(OUT).size()
                         - leavingBy(FAILED).size()
-                        + table.store.queues().items() + behindTheirKeys,
+                        + table.store.queues().items()
+                        + behindTheirKeys,
                 "queued",
                 offered.size() + ready.size() + inlet.items.end() - table.cursor,
                 "waiting at out",
@@ -509,7 +522,12 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
     /** Returns false if it ran out of time. */
     private boolean offer() {
         boolean sliceOver = false;
-        while (!sliceOver && mayOffer() && !mustWithdraw() && !awaitsQueue() && offered.size() < window && work.wantsMore()) {
+        while (!sliceOver
+                && mayOffer()
+                && !mustWithdraw()
+                && !awaitsQueue()
+                && offered.size() < window
+                && work.wantsMore()) {
             Job oldest = ready.peek();
             Value value = oldest == null ? cache.at(table.cursor) : valueOf(oldest);
             if (value == null) {
@@ -519,10 +537,10 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
                 break;
             }
             Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.remove();
- if (oldest == null && mustQueue(job.line)) {
-   inlet.recall(job.id);
-   var _ = queued.add(job.line.key, job.id, value);
- } else if (oldest != null || enlist(job)) {
+            if (oldest == null && mustQueue(job.line)) {
+                inlet.recall(job.id);
+                var _ = queued.add(job.line.key, job.id, value);
+            } else if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial() | (job.serial & LAPSED);
                 job.standing = maySpareRetries && job.attempts > 0 ? Standing.UNCLAIMED : Standing.COUNTED;
                 job.toldLeaseMillis = definition.leaseMillis();
@@ -535,7 +553,10 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
                 }
                 offered.add(job);
                 work.add(table.render(workOf(job, job.attempts + 1, value)));
-            } else if (hasQueues()) { inlet.recall(job.id); save(job, State.WAITING, 0, List.of(value)); } else {
+            } else if (hasQueues()) {
+                inlet.recall(job.id);
+                save(job, State.WAITING, 0, List.of(value));
+            } else {
                 save(job, State.WAITING, 0, List.of());
                 passedOver.add(job);
             }
@@ -551,22 +572,32 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
     }
 
     private boolean hasCandidates() {
-        return !ready.isEmpty() || awaitsQueue() || (table.cursor < inlet.items.end() && (behindTheirKeys < LOOKAHEAD || hasQueues()));
+        return !ready.isEmpty()
+                || awaitsQueue()
+                || (table.cursor < inlet.items.end() && (behindTheirKeys < LOOKAHEAD || hasQueues()));
     }
 
-    private boolean hasQueues() { return table.part.context.host.level() >= QUEUES_LEVEL; }
+    private boolean hasQueues() {
+        return table.part.context.host.level() >= QUEUES_LEVEL;
+    }
 
     private boolean mustQueue(Line line) {
-        return keys != null && (queued.of(line.key) != null || (line.unfinished.size() >= ROWS_OF_A_KEY && hasQueues()));
+        return keys != null
+                && (queued.of(line.key) != null || (line.unfinished.size() >= ROWS_OF_A_KEY && hasQueues()));
     }
 
     /** Gives rows to the first jobs of the key's queue. Returns false while those are on disk. */
     private boolean refill(String key) {
-        for (KeyQueue queue; (queue = queued.of(key)) != null && lineOf(key).unfinished.size() < ROWS_OF_A_KEY; ) {
+        for (KeyQueue queue;
+                (queue = queued.of(key)) != null && lineOf(key).unfinished.size() < ROWS_OF_A_KEY; ) {
             List<KeyQueue.Entry> first = queued.front(queue, 1, 0);
-            if (first.isEmpty()) { return false; }
+            if (first.isEmpty()) {
+                return false;
+            }
             Job job = new Job(first.getFirst().tag(), lineOf(key));
-            if (enlist(job)) { ready.add(job); }
+            if (enlist(job)) {
+                ready.add(job);
+            }
             queued.recall(queue, 1);
             save(job, State.WAITING, 0, List.of(first.getFirst().item()));
             queued.drop(queue, 1);
@@ -576,7 +607,11 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
 
     /** Whether a job that may be the oldest to be given is still being read from its key's queue. */
     private boolean awaitsQueue() {
-        return !refilling.isEmpty() && refilling.stream().anyMatch(key -> queued.of(key) != null && (!lines.containsKey(key) || lineOf(key).unfinished.isEmpty()));
+        return !refilling.isEmpty()
+                && refilling.stream()
+                        .anyMatch(key -> queued.of(key) != null
+                                && (!lines.containsKey(key)
+                                        || lineOf(key).unfinished.isEmpty()));
     }
 
     /** Short of memory, it still works off the jobs that have rows, one at a time. */
@@ -593,7 +628,9 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
     }
 
     /** Jobs that wait for their keys take as much room in the inlet, so they are no reason to begin fewer. */
-    private boolean hasOnlyQueuedOnDisk() { return table.store.pagedBytes() == 0 && table.store.queues().pagedBytes() > 0; }
+    private boolean hasOnlyQueuedOnDisk() {
+        return table.store.pagedBytes() == 0 && table.store.queues().pagedBytes() > 0;
+    }
 
     /** Its result may have to stay in its row until its key's earlier ones have been taken. */
     private boolean awaitsReader(Job job) {
@@ -602,7 +639,8 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
 
     private boolean mustWithdraw() {
         return offersAreOutdated
-                || (!offered.isEmpty() && (awaitsQueue() || (!ready.isEmpty() && ready.element().id < offered.getLast().id)));
+                || (!offered.isEmpty()
+                        && (awaitsQueue() || (!ready.isEmpty() && ready.element().id < offered.getLast().id)));
     }
 
     /** Their indexes are not used again, so a round that was planned on them falls short. */
@@ -935,7 +973,9 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
             line.finished.add(job);
             save(job, State.FINISHED, 0, List.of(table.render(output)));
         }
- if (!refill(line.key)) { refilling.add(line.key); }
+        if (!refill(line.key)) {
+            refilling.add(line.key);
+        }
     }
 
     private static boolean mayLeave(Job job) {
@@ -957,14 +997,17 @@ listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), 
     }
 
     /** Returns false if it must go on later, since jobs that earlier results finish are to reach their outlets first. */
-private boolean forgetTaken(int exit) {
+    private boolean forgetTaken(int exit) {
         Deque<Job> jobs = leavingBy(exit);
         while (!jobs.isEmpty()
                 && jobs.element().time < table.queues.get(exit).items.start()) {
             Line line = jobs.element().line;
- if (line.leaving == 1 && !line.finished.isEmpty()) {
-   resultsBeforeTake = Math.min(resultsBeforeTake, results.items.end() + results.outer.uses);
-   if (nextResult < resultsBeforeTake) { return false; } }
+            if (line.leaving == 1 && !line.finished.isEmpty()) {
+                resultsBeforeTake = Math.min(resultsBeforeTake, results.items.end() + results.outer.uses);
+                if (nextResult < resultsBeforeTake) {
+                    return false;
+                }
+            }
             table.drop(jobs.remove().id);
             line.leaving--;
             if (!line.finished.isEmpty()) {
@@ -976,7 +1019,8 @@ private boolean forgetTaken(int exit) {
             } else if (line.leaving == 0 && line.unfinished.isEmpty()) {
                 lines.remove(line.key);
             }
-        } return true;
+        }
+        return true;
     }
 
     private void releaseFinished() {

@@ -19,7 +19,6 @@ import java.util.SequencedSet;
  */
 final class QueuePager {
     /** The queues keep half as much loose as a buffer's head, and at most this part of their connector's limit. */
-
     private static final int LIMIT_SHARE = 16;
 
     /** An extent is at most this part of a chunk, unless it is one item. It is read and copied whole. */
@@ -78,7 +77,10 @@ final class QueuePager {
     }
 
     private void pageOut() {
-        long keptBytes = Longs.min(evictedDownToBytes, table.part.context.host.chunks().headBytes() / 2, table.part.backlog.maxBytes() / LIMIT_SHARE);
+        long keptBytes = Longs.min(
+                evictedDownToBytes,
+                table.part.context.host.chunks().headBytes() / 2,
+                table.part.backlog.maxBytes() / LIMIT_SHARE);
         // A queue that has been begun goes on, or a busy one would get an extent for each item.
         for (KeyQueue queue; queues().looseHeapBytes() > keptBytes && mayWrite(); ) {
             queue = queues().longestLoose();

@@ -1,14 +1,14 @@
 package dev.tidelock.engine.store;
 
-import java.util.Comparator;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.tidelock.engine.SpillSpace;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +26,9 @@ public final class TableRows {
     private final NavigableMap<Long, RowShelf> shelves = new TreeMap<>();
 
     /** Those that came after a higher id in the array. Only from level 3 on. */
- private final NavigableMap<Long, TableRow> late = new TreeMap<>();
+    private final NavigableMap<Long, TableRow> late = new TreeMap<>();
 
- private long[] ids = {};
+    private long[] ids = {};
     private @Nullable TableRow[] rows = {};
     private int start;
     private int end;
@@ -36,12 +36,18 @@ public final class TableRows {
     private int shelvedSize;
 
     public int size() {
-        return size + shelvedSize + late.size(); }
+        return size + shelvedSize + late.size();
+    }
 
- public boolean has(long id) { TableRow row = ceiling(id); return row != null && row.id == id; }
+    public boolean has(long id) {
+        TableRow row = ceiling(id);
+        return row != null && row.id == id;
+    }
 
     public TableRow get(long id) {
- if (isLate(id)) { return requireNonNull(late.get(id)); }
+        if (isLate(id)) {
+            return requireNonNull(late.get(id));
+        }
         RowShelf shelf = shelfOf(id);
         TableRow row = requireNonNull(shelf == null ? rows[search(id)] : shelf.ceiling(id));
         checkArgument(row.id == id, "there is no row %s", id);
@@ -50,11 +56,12 @@ public final class TableRows {
 
     /** The first row with at least that id. */
     public @Nullable TableRow ceiling(long id) {
- TableRow inOrder = ceilingInOrder(id);
- Map.Entry<Long, TableRow> other = late.ceilingEntry(id);
- return other == null || (inOrder != null && inOrder.id < other.getKey()) ? inOrder : other.getValue(); }
+        TableRow inOrder = ceilingInOrder(id);
+        Map.Entry<Long, TableRow> other = late.ceilingEntry(id);
+        return other == null || (inOrder != null && inOrder.id < other.getKey()) ? inOrder : other.getValue();
+    }
 
- private @Nullable TableRow ceilingInOrder(long id) {
+    private @Nullable TableRow ceilingInOrder(long id) {
         for (RowShelf shelf : hasShelves() ? shelves.tailMap(id).values() : List.<RowShelf>of()) {
             TableRow row = shelf.ceiling(id);
             if (row != null) {
@@ -102,7 +109,9 @@ public final class TableRows {
         }
         if (size >= Shelf.FEWEST) {
             shelves.putAll(write(inArray().iterator(), space));
-            shelvedSize += size + late.size(); late.clear(); size = 0;
+            shelvedSize += size + late.size();
+            late.clear();
+            size = 0;
             start = end;
             closeGaps();
         }
@@ -122,12 +131,19 @@ public final class TableRows {
         return found == null ? null : found.getValue();
     }
 
-    private boolean isLate(long id) { return !late.isEmpty() && late.containsKey(id); }
+    private boolean isLate(long id) {
+        return !late.isEmpty() && late.containsKey(id);
+    }
 
- /** With the late ones, in order. */
- private Stream<TableRow> inArray() {
-   Stream<TableRow> inOrder = Arrays.stream(rows, start, end).filter(Objects::nonNull);
-   return late.isEmpty() ? inOrder : Streams.stream(Iterators.mergeSorted(List.of(inOrder.iterator(), late.values().iterator()), Comparator.comparingLong(row -> row.id))); }
+    /** With the late ones, in order. */
+    private Stream<TableRow> inArray() {
+        Stream<TableRow> inOrder = Arrays.stream(rows, start, end).filter(Objects::nonNull);
+        return late.isEmpty()
+                ? inOrder
+                : Streams.stream(Iterators.mergeSorted(
+                        List.of(inOrder.iterator(), late.values().iterator()),
+                        Comparator.comparingLong(row -> row.id)));
+    }
 
     /** Returns the row that it replaces. */
     @Nullable
@@ -139,8 +155,10 @@ public final class TableRows {
             return replaced;
         }
         int place = search(row.id);
- if (isLate(row.id) || (place < 0 && -place - 1 != end)) { return late.put(row.id, row); }
- if (place < 0) {
+        if (isLate(row.id) || (place < 0 && -place - 1 != end)) {
+            return late.put(row.id, row);
+        }
+        if (place < 0) {
             if (end == rows.length) {
                 closeGaps();
             }
@@ -154,7 +172,9 @@ public final class TableRows {
     }
 
     TableRow remove(long id) {
- if (isLate(id)) { return requireNonNull(late.remove(id)); }
+        if (isLate(id)) {
+            return requireNonNull(late.remove(id));
+        }
         RowShelf shelf = shelfOf(id);
         if (shelf != null) {
             TableRow removed = requireNonNull(shelf.remove(id));

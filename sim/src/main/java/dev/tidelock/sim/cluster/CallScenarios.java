@@ -1,12 +1,8 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.verify.reference.RandomCalls;
 import dev.tidelock.model.Connector;
-import dev.tidelock.model.Connector.Channel;
-import dev.tidelock.model.Operation;
-import dev.tidelock.model.Primitive;
+import dev.tidelock.verify.reference.RandomCalls;
 import dev.tidelock.verify.reference.RandomConnectors;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -81,7 +81,6 @@ final class HotKeyTest {
                 .isEqualTo(IntStream.rangeClosed(1, 150)
                         .mapToObj(number -> job("hot", number).toString())
                         .toList());
-        
     }
 
     @Test
@@ -96,7 +95,7 @@ final class HotKeyTest {
         assertThat(disk.cluster.count("extents_paged")).isZero();
 
         disk.cluster.host(0).machine.level = 3;
- disk.cluster.open("in", "other").put(job("hot", -1));
+        disk.cluster.open("in", "other").put(job("hot", -1));
         disk.run(500);
         assertThat(jobsOf(worker)).containsExactly("[\"hot\",0]", "[\"cold\",0]");
     }

@@ -39,7 +39,9 @@ final class Cases {
     void runMixed(long usualCases, BiConsumer<Connector, Random> property) {
         runSeeds(usualCases, seed -> {
             Connector connector = RandomConnectors.generateMixed(seed);
-            if (connector.channels().stream().noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed || channel.primitive() instanceof Primitive.Stamp)) {
+            if (connector.channels().stream()
+                    .noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed
+                            || channel.primitive() instanceof Primitive.Stamp)) {
                 property.accept(connector, random(seed));
             }
         });

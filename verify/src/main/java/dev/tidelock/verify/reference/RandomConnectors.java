@@ -88,11 +88,13 @@ public final class RandomConnectors {
 
     /** A connector in which every kind of channel, expressions of several arguments and items of every type can meet. */
     public static Connector generateMixed(long seed) {
- Random random = new Random(Values.mix(seed, 2));
- return random.nextInt(10) == 0 ? RandomCalls.addTo(generateWithoutCalls(seed), random) : generateWithoutCalls(seed);
- }
+        Random random = new Random(Values.mix(seed, 2));
+        return random.nextInt(10) == 0
+                ? RandomCalls.addTo(generateWithoutCalls(seed), random)
+                : generateWithoutCalls(seed);
+    }
 
- private static Connector generateWithoutCalls(long seed) {
+    private static Connector generateWithoutCalls(long seed) {
         return generate(seed, 7, EnumSet.allOf(Feature.class), true);
     }
 

@@ -229,6 +229,9 @@ class ReferenceTest {
         assertThat(Primitive.class.getPermittedSubclasses())
                 .filteredOn(kind -> !kinds.contains(kind))
                 .containsExactlyInAnyOrder(
-                        Primitive.Keyed.class, Primitive.InletCheck.class, Primitive.ResultCheck.class);
+                        Primitive.Keyed.class,
+                        Primitive.Stamp.class,
+                        Primitive.InletCheck.class,
+                        Primitive.ResultCheck.class);
     }
 }
