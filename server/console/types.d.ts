@@ -3,6 +3,7 @@
 interface Status {
   answeredBy: string;
   servers: ServerStatus[];
+  copies?: number;
   underReplicated: number;
   unavailable: number;
   catalog: ShardStatus;

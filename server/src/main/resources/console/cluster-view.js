@@ -92,7 +92,7 @@ function totals(status, old) {
       up < status.servers.length ? "warn" : "",
     ),
     tile(figure(status.unavailable), `shards with no ${leader}`, status.unavailable > 0 ? "bad" : ""),
-    tile(figure(short), "shards short of a copy", short > 0 ? "warn" : ""),
+    tile(figure(short), `shards short of ${status.copies === 5 ? "five copies" : "a copy"}`, short > 0 ? "warn" : ""),
     tile(figure(status.connectors.length + (status.rest?.connectors ?? 0)), "connectors", ""),
     unknown === 0
       ? tile(items, `items in buffers${status.rest ? ` of the first ${figure(status.connectors.length)}` : ""}`, "")

@@ -90,6 +90,12 @@ public interface Group extends Appender, AutoCloseable {
     /** Whether this copy's disk has come to hold all that the others had when it started. Cheap, and never blocks. */
     boolean hasCaughtUp();
 
+    /** See {@link dev.tidelock.replication.raft.Hollow}. */
+    boolean isHollow();
+
+    /** Whether its group depends on the chunks that this copy is fetching, which should then come as fast as they can. */
+    boolean isAwaited();
+
     /** Stops the copy and keeps its files. Waits for the state machine's last call, so not on the apply thread. */
     @Override
     void close();

@@ -62,6 +62,7 @@ public record GroupStatus(
      *
      * @param lagRecords how many committed records it has not acknowledged
      * @param caughtUp whether it answers, and holds everything that was committed a moment ago
+     * @param standsIn whether commits rest on it although it is {@linkplain Group#isHollow hollow}
      */
-    public record Copy(String serverId, long lagRecords, boolean caughtUp) {}
+    public record Copy(String serverId, long lagRecords, boolean caughtUp, boolean standsIn) {}
 }

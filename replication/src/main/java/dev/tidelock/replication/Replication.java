@@ -38,10 +38,10 @@ public interface Replication extends AutoCloseable {
     void setClusterId(String clusterId);
 
     /**
-     * Says that no server runs a release before 0.6.0, or ever will again. Those win elections on votes that nobody has confirmed, so
-     * until this is called a copy that starts needs every other, however many there are.
+     * Says that no server runs a release before 0.6.0, or ever will again. Those neither confirm votes nor know of hollow copies. So
+     * until this is called, a copy that starts needs every other, and one that is rebuilt acknowledges nothing without its chunks.
      */
-    void assumeConfirmedVotes();
+    void ruleOutEarlierReleases();
 
     /**
      * Moves the stored copies of the present cluster to a new one, and accepts their files though they were put back. No group

@@ -36,8 +36,8 @@ public interface StateMachine {
     }
 
     /**
-     * Begins to {@linkplain Chunks#put put} chunks that such a snapshot lists, which counts only once they are here. It runs
-     * beside the apply thread, and must not block.
+     * Begins to {@linkplain Chunks#put put} chunks that such a snapshot lists, which counts only once they are here; or those
+     * that the state of a hollow copy lists. It runs beside the apply thread, and must not block.
      *
      * @param index of the last record in the snapshot
      * @return true once each is here or is past getting, and false to try again with the leader's latest snapshot. It is

@@ -189,6 +189,38 @@ class ChunksTest {
         cluster.server("c").ledger().readAllChunks();
     }
 
+    @Test
+    void anEmptyCopyThatIsNeededAcknowledgesRecordsBeforeItHasItsChunks() throws Exception {
+        cluster.start("a", "b", "c");
+        for (int record = 0; record < 40; record++) {
+            cluster.commit(1, 64 << 10);
+        }
+        eventually(() -> assertThat(ABC).allMatch(id -> cluster.status(id).logBytes() < SNAPSHOT_AFTER_BYTES / 3));
+        String leader = cluster.leader().id();
+        String rebuilt = cluster.others(leader).getFirst();
+        cluster.kill(rebuilt);
+        disk(rebuilt).delete(cluster.folder(rebuilt));
+        cluster.start(rebuilt);
+        Ledger late = cluster.server(rebuilt).ledger();
+        var _ = late.gatherings.take();
+        assertThat(cluster.server(rebuilt).group().isAwaited()).isFalse();
+
+        cluster.kill(cluster.others(leader).getLast());
+        cluster.commit(5);
+        assertThat(cluster.server(rebuilt).group().isHollow()).isTrue();
+        assertThat(cluster.status(leader).copies()).anyMatch(GroupStatus.Copy::standsIn);
+        assertThatThrownBy(() -> cluster.server(leader).group().transferLeadership(rebuilt).join())
+                .hasMessageContaining("has not caught up");
+
+        Ledger.Gathering filling = late.gatherings.take();
+        for (HashCode hash : filling.missing()) {
+            var _ = late.files().put(cluster.server(leader).ledger().files().read(hash));
+        }
+        filling.done().complete(true);
+        eventually(() -> assertThat(cluster.server(rebuilt).group().hasCaughtUp()).isTrue());
+        late.readAllChunks();
+    }
+
     private FakeDisk disk(String id) {
         return disks.computeIfAbsent(id, _ -> new FakeDisk(id.hashCode(), 4096));
     }

@@ -34,7 +34,7 @@ class GroupTest extends ClusterTest {
         cluster.assertAllAgree();
         assertThat(leader.ledger().numbers()).hasSize(2000);
         eventually(() -> assertThat(leader.group().status().copies())
-                .containsExactly(new Copy("a", 0, true), new Copy("b", 0, true), new Copy("c", 0, true)));
+                .containsExactly(new Copy("a", 0, true, false), new Copy("b", 0, true, false), new Copy("c", 0, true, false)));
     }
 
     @Test

@@ -122,6 +122,7 @@ final class TestCluster implements AutoCloseable {
                 (_, _) -> List.copyOf(witnesses.keySet()));
         var replicas = new Replicas(real, root.resolve(id), options, MachineMemory.NONE);
         replicas.setClusterId(clusterId);
+        replicas.ruleOutEarlierReleases();
         return replicas;
     }
 

@@ -68,6 +68,7 @@ final class LogIo {
                 case Write.Shrink _ -> log.shrink();
                 case Write.Committed(var known) -> run.storage.history().saveCommitted(known.term(), known.index());
                 case Write.Complete _ -> run.storage.markComplete();
+                case Write.Hollow hollow -> run.storage.markHollow(hollow.lacksChunks());
             }
         }
         append(entries);

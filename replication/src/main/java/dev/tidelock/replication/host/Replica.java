@@ -9,6 +9,7 @@ import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.raft.Hollow;
 import dev.tidelock.replication.raft.LogReport;
 import dev.tidelock.replication.raft.Members;
 import dev.tidelock.replication.raft.Message;
@@ -328,6 +329,18 @@ public final class Replica implements Group {
     public boolean hasCaughtUp() {
         Run present = run;
         return present != null && present.hasCaughtUp();
+    }
+
+    @Override
+    public boolean isHollow() {
+        Run present = run;
+        return present != null && present.asks(Hollow::lacksChunks);
+    }
+
+    @Override
+    public boolean isAwaited() {
+        Run present = run;
+        return present != null && present.asks(Hollow::isAwaited);
     }
 
     /** As {@link #close}, without waiting. */

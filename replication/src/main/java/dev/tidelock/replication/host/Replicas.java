@@ -40,7 +40,7 @@ public final class Replicas implements Replication {
     private final Map<String, Custody> witnessed = new HashMap<>();
 
     private volatile String clusterId = "";
-    private volatile boolean votesAreConfirmed;
+    private volatile boolean noEarlierRelease;
 
     // Guarded by this.
     private int started;
@@ -114,8 +114,8 @@ public final class Replicas implements Replication {
     }
 
     @Override
-    public void assumeConfirmedVotes() {
-        votesAreConfirmed = true;
+    public void ruleOutEarlierReleases() {
+        noEarlierRelease = true;
     }
 
     @Override
@@ -148,7 +148,7 @@ public final class Replicas implements Replication {
                         machine,
                         hadRecords,
                         () -> clusterId,
-                        () -> votesAreConfirmed),
+                        () -> noEarlierRelease),
                 members.stream().distinct().toList(),
                 stopped -> running.remove(groupId, stopped));
         running.put(groupId, replica);

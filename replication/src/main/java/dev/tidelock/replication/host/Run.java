@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import dev.tidelock.replication.raft.Hollow;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ final class Run implements Host {
     private final LogIo log;
     private final Snapshots snapshots;
     private final Applier applier;
+    private final Filling filling;
     private final Changes changes;
     private final Compaction compaction;
     private final Loop.Alarm alarm;
@@ -64,6 +67,7 @@ final class Run implements Host {
         chunks = new RunChunks(this);
         snapshots = new Snapshots(this);
         applier = new Applier(this, snapshots);
+        filling = new Filling(this, applier);
         changes = new Changes(this, applier);
         compaction = new Compaction(this, snapshots, applier);
         alarm = setting.loop.alarm(this::tick);
@@ -77,6 +81,7 @@ final class Run implements Host {
         try {
             input.run();
             applier.advance();
+            filling.review();
             changes.review();
             leader = raft.leading() != null && applier.servingTerm() == 0 ? null : raft.leader();
             caughtUp = raft.hasCaughtUp();
@@ -193,6 +198,10 @@ final class Run implements Host {
         return raft.report();
     }
 
+    synchronized boolean asks(Predicate<Hollow> question) {
+        return question.test(raft.hollow());
+    }
+
     boolean hasCaughtUp() {
         return caughtUp;
     }
@@ -223,6 +232,7 @@ final class Run implements Host {
         applier.endTerm();
         changes.abandon(reason);
         compaction.close();
+        filling.close();
         snapshots.close();
         setting.writer.execute(() -> {
             try {
@@ -269,6 +279,11 @@ final class Run implements Host {
     }
 
     @Override
+    public Optional<Runnable> earlyInstall(long index) {
+        return snapshots.earlyInstall(index, filling::begin);
+    }
+
+    @Override
     public void setAside(String reason) {
         fail(new DivergedException(reason, true));
     }
@@ -284,8 +299,8 @@ final class Run implements Host {
     }
 
     @Override
-    public boolean allConfirmVotes() {
-        return setting.votesAreConfirmed.getAsBoolean();
+    public boolean hasNoEarlierRelease() {
+        return setting.noEarlierRelease.getAsBoolean();
     }
 
     @Override

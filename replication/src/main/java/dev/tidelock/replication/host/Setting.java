@@ -23,7 +23,7 @@ final class Setting {
     /** Empty while it is not known. */
     final Supplier<String> clusterId;
 
-    final BooleanSupplier votesAreConfirmed;
+    final BooleanSupplier noEarlierRelease;
 
     /** Makes every call of the state machine, and of the records' completions. */
     final Executor machineStrand;
@@ -44,7 +44,7 @@ final class Setting {
             StateMachine machine,
             BooleanSupplier hadRecords,
             Supplier<String> clusterId,
-            BooleanSupplier votesAreConfirmed) {
+            BooleanSupplier noEarlierRelease) {
         this.environment = environment;
         this.groupSender = groupSender;
         this.directory = directory;
@@ -52,7 +52,7 @@ final class Setting {
         this.machine = machine;
         this.hadRecords = hadRecords;
         this.clusterId = clusterId;
-        this.votesAreConfirmed = votesAreConfirmed;
+        this.noEarlierRelease = noEarlierRelease;
         loop = environment.messenger().loop();
         self = environment.messenger().serverId();
         groupId = groupSender.groupId;

@@ -7,7 +7,9 @@ import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * Fetches the leader's snapshot. It asks for each piece when the one before has been written.
  *
  * <p>The snapshot stays a draft until the chunks that it lists are on this disk too. So a copy that acknowledges a record holds
- * all that the state then has, and gives up its log only for something that replaces all of it.
+ * all that the state then has, and gives up its log only for something that replaces all of it. The exception is a
+ * {@link dev.tidelock.replication.raft.Hollow} copy.
  */
 final class SnapshotFetch {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
@@ -37,13 +40,16 @@ final class SnapshotFetch {
         long askedNanos;
         boolean writing;
 
+        /** Set once all that it waits for is chunks. */
+        volatile @Nullable Checkpoint arrived;
+
         // These belong to the writer.
         SnapshotStore.@Nullable Draft draft;
 
         @Nullable
         CompletableFuture<Boolean> gathering;
 
-        boolean discarded;
+        boolean over;
 
         Transfer(String source, long id) {
             this.source = source;
@@ -143,16 +149,42 @@ final class SnapshotFetch {
         }
         CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing, checkpoint.index());
         running.gathering = gathering;
+        running.arrived = checkpoint;
         var _ = gathering.whenComplete((gathered, failure) -> run.offLoop(writer, () -> {
-            if (failure == null && gathered && !running.discarded) {
+            if (failure == null && gathered && !running.over) {
                 commit(running, draft, checkpoint);
             } else {
+                running.over = true;
                 run.post(() -> finish(running));
             }
         }));
     }
 
+    /**
+     * See {@link dev.tidelock.replication.raft.Host#earlyInstall}.
+     *
+     * @param then runs on the loop after the attempt
+     */
+    Optional<Runnable> earlyInstall(long index, Runnable then) {
+        Transfer running = transfer;
+        Checkpoint checkpoint = running == null ? null : running.arrived;
+        if (running == null || checkpoint == null) {
+            return Optional.empty();
+        } else if (checkpoint.index() < index) {
+            abandon();
+            return Optional.empty();
+        }
+        return Optional.of(() -> run.offLoop(writer, () -> {
+            if (!running.over) {
+                LOG.warn("{} needs this copy, which acknowledges records before it has its chunks", run.setting.groupId);
+                commit(running, requireNonNull(running.draft), checkpoint);
+            }
+            run.post(then);
+        }));
+    }
+
     private void commit(Transfer running, SnapshotStore.Draft draft, Checkpoint checkpoint) throws IOException {
+        running.over = true;
         run.chunks.sync();
         draft.commit();
         noteSnapshot(checkpoint.index());
@@ -190,7 +222,7 @@ final class SnapshotFetch {
     }
 
     private void discard(Transfer ended) {
-        ended.discarded = true;
+        ended.over = true;
         if (ended.gathering != null) {
             ended.gathering.cancel(false);
         }

@@ -11,6 +11,7 @@ import dev.tidelock.replication.storage.SnapshotFile;
 import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -166,6 +167,10 @@ final class Snapshots {
         if (!taking) {
             fetch.pursue(leader);
         }
+    }
+
+    Optional<Runnable> earlyInstall(long index, Runnable then) {
+        return fetch.earlyInstall(index, then);
     }
 
     void receive(String from, Message.Transfer message) {

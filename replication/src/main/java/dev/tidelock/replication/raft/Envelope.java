@@ -48,11 +48,11 @@ public record Envelope(String groupId, Message message) {
                         .position(m.previous())
                         .historyIfAny(m.history())
                         .entries(m.entries());
-            case Saved m -> out.kind('s').numbers(m.term(), m.index());
+            case Saved m -> out.kind('s').numbers(m.term(), m.index()).addedFlag(m.hollow());
             case Mismatch m ->
                 out.kind('m').numbers(m.term(), m.previousIndex()).position(m.hint());
             case Offer m ->
-                out.kind('o').numbers(m.term()).position(m.snapshot()).history(m.history());
+                out.kind('o').numbers(m.term()).position(m.snapshot()).history(m.history()).addedFlag(m.awaited());
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
@@ -91,9 +91,9 @@ public record Envelope(String groupId, Message message) {
         String groupId = in.readUTF();
         Message message = switch (in.readByte()) {
             case 'a' -> reader.append();
-            case 's' -> new Saved(in.readLong(), in.readLong());
+            case 's' -> new Saved(in.readLong(), in.readLong(), reader.added() != 0);
             case 'm' -> new Mismatch(in.readLong(), in.readLong(), reader.position());
-            case 'o' -> new Offer(in.readLong(), reader.position(), reader.history());
+            case 'o' -> new Offer(in.readLong(), reader.position(), reader.history(), reader.added() != 0);
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean(), reader.added(), reader.addedTexts());
@@ -138,6 +138,12 @@ public record Envelope(String groupId, Message message) {
         Writer text(String text) {
             head.writeUTF(text);
             return this;
+        }
+
+        void addedFlag(boolean flag) {
+            if (flag) {
+                numbers(1);
+            }
         }
 
         void texts(List<String> texts) {

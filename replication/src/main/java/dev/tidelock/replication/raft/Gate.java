@@ -103,7 +103,7 @@ final class Gate {
 
     /** Whether this copy may vote, in a term, for a candidate whose log ends at a position. */
     boolean mayElect(long term, Position candidate) {
-        return open && term > spentTerm && candidate.reaches(floor());
+        return open && term > spentTerm && candidate.reaches(floor()) && !raft.hollow().lacksChunks();
     }
 
     long dueNanos() {
@@ -201,7 +201,7 @@ final class Gate {
     }
 
     private boolean maySpareTheSilent(Census census) {
-        return host.nowNanos() >= sparingFromNanos && host.allConfirmVotes() && census.canSpareTheSilent();
+        return host.nowNanos() >= sparingFromNanos && host.hasNoEarlierRelease() && census.canSpareTheSilent();
     }
 
     private void conclude(Census census) {

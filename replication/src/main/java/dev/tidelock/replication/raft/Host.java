@@ -2,6 +2,7 @@ package dev.tidelock.replication.raft;
 
 import dev.tidelock.replication.storage.Entry;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** All that a {@link Raft} can reach. No method may block, or call it back before returning. */
@@ -24,6 +25,12 @@ public interface Host {
     /** Called at each of the leader's heartbeats until {@link Raft#snapshotSaved} says that it has arrived. */
     void fetchSnapshot(String leader);
 
+    /**
+     * If a snapshot through that index has arrived, and waits only for its chunks: what installs it without them. The host must
+     * then get them, and call {@link Hollow#fill}. An earlier snapshot is given up, since the leader may have no log to follow it.
+     */
+    Optional<Runnable> earlyInstall(long index);
+
     /** This copy is of another history than its group. The run must end, its files be kept apart, and the next start empty. */
     void setAside(String reason);
 
@@ -33,8 +40,8 @@ public interface Host {
     /** Whether something beside the copies says that the group has held records. */
     boolean hadRecords();
 
-    /** See {@link dev.tidelock.replication.Replication#assumeConfirmedVotes}. */
-    boolean allConfirmVotes();
+    /** See {@link dev.tidelock.replication.Replication#ruleOutEarlierReleases}. */
+    boolean hasNoEarlierRelease();
 
     /** See {@link dev.tidelock.replication.Witnesses#beside}. */
     List<String> witnesses(String partner, String third);

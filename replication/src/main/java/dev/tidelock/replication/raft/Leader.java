@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +149,7 @@ public final class Leader {
         Progress follower = followers.get(from);
         if (follower != null) {
             switch (message) {
-                case Message.Saved saved -> follower.saved(saved.index());
+                case Message.Saved saved -> follower.saved(saved);
                 case Message.Mismatch mismatch -> follower.mismatch(mismatch);
                 case Message.Absent _ -> follower.absent();
                 default -> throw new IllegalArgumentException("not a follower's message: " + message);
@@ -242,8 +243,17 @@ public final class Leader {
 
     private void track(String server) {
         if (!server.equals(raft.self)) {
-            followers.computeIfAbsent(server, _ -> new Progress(server, term, host, log, raft::history));
+            followers.computeIfAbsent(server, _ -> new Progress(server, term, host, log, raft::history, () -> awaits(server)));
         }
+    }
+
+    /** Whether it can commit nothing until some members have fetched its snapshot, of which this is one. */
+    private boolean awaits(String server) {
+        return log.members().all().contains(server) && !hasQuorumOf(Progress::canAcknowledge);
+    }
+
+    private boolean hasQuorumOf(Predicate<Progress> able) {
+        return log.members().isQuorum(server -> server.equals(raft.self) || able.test(follower(server)));
     }
 
     private void trackFollowers() {
@@ -319,13 +329,15 @@ public final class Leader {
     }
 
     List<GroupStatus.Copy> copies() {
+        boolean needsHollow = !hasQuorumOf(follower -> follower.canAcknowledge() && !follower.isHollow());
         return log.members().all().stream()
                 .map(server -> server.equals(raft.self)
-                        ? new GroupStatus.Copy(server, 0, true)
+                        ? new GroupStatus.Copy(server, 0, true, false)
                         : new GroupStatus.Copy(
                                 server,
                                 Math.max(0, log.commitIndex() - follower(server).matchIndex()),
-                                follower(server).isWithin(CAUGHT_UP_NANOS)))
+                                follower(server).isWithin(CAUGHT_UP_NANOS),
+ needsHollow && follower(server).isHollow() && follower(server).isPresent()))
                 .toList();
     }
 

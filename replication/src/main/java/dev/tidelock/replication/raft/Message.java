@@ -25,14 +25,18 @@ public sealed interface Message {
             long commitIndex,
             @Nullable History history) implements InTerm {}
 
-    /** The follower's disk has the leader's log up to the index. */
-    record Saved(long term, long index) implements InTerm {}
+    /** The follower's disk has the leader's log up to the index. It may be {@link Hollow}. */
+    record Saved(long term, long index, boolean hollow) implements InTerm {}
 
     /** The follower lacks an append's {@code previous}. The logs may agree at {@code hint}, and agree no further. */
     record Mismatch(long term, long previousIndex, Position hint) implements InTerm {}
 
-    /** The follower needs entries that the leader has only in its snapshot, which ends there. */
-    record Offer(long term, Position snapshot, History history) implements InTerm {}
+    /**
+     * The follower needs entries that the leader has only in its snapshot, which ends there.
+     *
+     * @param awaited whether the leader can commit nothing without followers that need it
+     */
+    record Offer(long term, Position snapshot, History history, boolean awaited) implements InTerm {}
 
     /** The leader has stopped leading. If it names a successor, that one has its whole log and campaigns at once. */
     record Resign(long term, String successor) implements InTerm {}

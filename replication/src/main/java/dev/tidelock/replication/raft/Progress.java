@@ -6,6 +6,7 @@ import dev.tidelock.replication.storage.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +28,7 @@ final class Progress {
     private final Host host;
     private final RaftLog log;
     private final Supplier<History> history;
+    private final BooleanSupplier awaited;
     private final Queue<Flight> flights = new ArrayDeque<>();
     private long bytesInFlight;
     private long matchIndex;
@@ -34,6 +36,7 @@ final class Progress {
     private boolean probing;
     private boolean loading;
     private boolean absent;
+    private boolean hollow;
     private boolean ended;
     private long repliedNanos;
 
@@ -42,12 +45,13 @@ final class Progress {
     private long goalNanos = currentNanos;
     private long goalIndex;
 
-    Progress(String server, long term, Host host, RaftLog log, Supplier<History> history) {
+    Progress(String server, long term, Host host, RaftLog log, Supplier<History> history, BooleanSupplier awaited) {
         this.server = server;
         this.term = term;
         this.host = host;
         this.log = log;
         this.history = history;
+        this.awaited = awaited;
         nextIndex = log.last().index() + 1;
         repliedNanos = host.nowNanos();
     }
@@ -73,9 +77,19 @@ final class Progress {
         return host.nowNanos() < lostFromNanos();
     }
 
+    boolean isHollow() {
+        return hollow;
+    }
+
+    /** Whether it answers, and needs nothing but the log. */
+    boolean canAcknowledge() {
+        return isPresent() && nextIndex > log.baseIndex();
+    }
+
     /** Whether it takes part, and holds what was committed at most that long ago. */
     boolean isWithin(long lagNanos) {
         return isPresent()
+                && !hollow
                 && !probing
                 && matchIndex > 0
                 && (matchIndex >= log.commitIndex() || host.nowNanos() - currentNanos <= lagNanos);
@@ -140,7 +154,7 @@ final class Progress {
 
     private void probe() {
         if (nextIndex <= log.baseIndex()) {
-            host.send(server, new Message.Offer(term, log.snapshot(), history.get()));
+            host.send(server, new Message.Offer(term, log.snapshot(), history.get(), awaited.getAsBoolean()));
         } else {
             send(List.of());
         }
@@ -154,8 +168,10 @@ final class Progress {
         probe();
     }
 
-    void saved(long index) {
+    void saved(Message.Saved saved) {
         heard();
+        hollow = saved.hollow();
+        long index = saved.index();
         matchIndex = Math.max(matchIndex, index);
         if (matchIndex >= goalIndex) {
             currentNanos = matchIndex >= log.commitIndex() ? repliedNanos : goalNanos;

@@ -59,6 +59,7 @@ public final class Raft {
     final Gate gate;
     final Pairing pairing;
     final Election election;
+    private final Hollow hollow;
     private final Custody custody;
     private final Fingerprints fingerprints;
 
@@ -91,6 +92,7 @@ public final class Raft {
         boolean givenUp = plan.forced() && !log.last().reaches(stored.committed);
         knownCommit = new KnownCommit(log, writes, givenUp ? Position.EMPTY : stored.committed);
         fingerprints = history().isUnmarked() ? Fingerprints.sample(log, stored.checksums.build()) : Fingerprints.NONE;
+        hollow = new Hollow(this, stored.hollow);
         gate = new Gate(this);
         pairing = new Pairing(this);
         election = new Election(this);
@@ -136,6 +138,10 @@ public final class Raft {
         return log.members();
     }
 
+    public Hollow hollow() {
+        return hollow;
+    }
+
     public boolean hasPassedGate() {
         return gate.isOpen();
     }
@@ -147,7 +153,7 @@ public final class Raft {
 
     /** Whether it has reached its floor at some time since its start, and saved all that. */
     public boolean hasCaughtUp() {
-        return caughtUp;
+        return caughtUp && !hollow.lacksChunks();
     }
 
     /** Whether an operator has named survivors, and no leader is known to have logged them. */
@@ -166,6 +172,10 @@ public final class Raft {
     /** Entries through this one can be had only as part of the snapshot. */
     public long baseIndex() {
         return log.baseIndex();
+    }
+
+    public long snapshotIndex() {
+        return log.snapshot().index();
     }
 
     public Checkpoint checkpointAt(long committedIndex) {
@@ -402,6 +412,7 @@ public final class Raft {
             host.send(from, new Mismatch(term, previous.index(), log.positionAt(hintIndex)));
             return;
         }
+        hollow.noteStreaming();
         long matchIndex = previous.index() + append.entries().size();
         log.merge(append.entries());
         log.commitTo(Math.min(append.commitIndex(), matchIndex));
@@ -423,15 +434,16 @@ public final class Raft {
             log.commitTo(offer.snapshot().index());
             acknowledge(from, offer.snapshot().index());
         } else {
+            hollow.consider(offer);
             // Only once the known commit is saved, or after a crash the snapshot would pass for the whole log.
             writes.afterSaved(() -> host.fetchSnapshot(from));
             // It vouches for nothing, and shows that this copy takes part.
-            host.send(from, new Saved(term, 0));
+            host.send(from, new Saved(term, 0, hollow.lacksChunks()));
         }
     }
 
     private void acknowledge(String to, long index) {
-        var saved = new Saved(term, index);
+        var saved = new Saved(term, index, hollow.lacksChunks());
         writes.afterSaved(() -> {
             if (saved.term() == term) {
                 host.send(to, saved);
@@ -494,6 +506,7 @@ public final class Raft {
         if (plan.forced()) {
             log.forceMembers(Members.of(plan.members()), term);
             knownCommit.save();
+            hollow.fill();
         }
         log.releaseThrough(log.baseIndex());
         election.start(Math.max(0, plan.members().indexOf(self)));
@@ -543,7 +556,7 @@ public final class Raft {
 
     public LogReport report() {
         return new LogReport(
-                history(), log.members(), !putBack && !incomplete && !history().isEmpty());
+                history(), log.members(), !putBack && !incomplete && !hollow.lacksChunks() && !history().isEmpty());
     }
 
     String votedFor() {
@@ -556,7 +569,7 @@ public final class Raft {
 
     Answer answer() {
         History history = history();
-        boolean lacksRecords = incomplete || (log.last().equals(Position.EMPTY) && host.hadRecords());
+        boolean lacksRecords = incomplete || hollow.lacksChunks() || (log.last().equals(Position.EMPTY) && host.hadRecords());
         Position committed = log.positionAt(log.commitIndex());
         // A copy that is only about to join cannot lead, so nobody could reach a floor that it alone has.
         Position position = log.members().all().contains(self) ? log.last() : committed;
@@ -586,6 +599,9 @@ public final class Raft {
             copies = leading.copies();
         } else if (leading != null) {
             waitingFor = "a majority to confirm this copy as leader";
+        } else if (hollow.lacksChunks()) {
+            role = Role.CATCHING_UP;
+            waitingFor = "the chunks of its snapshot";
         } else if (!hasReachedFloor()) {
             role = Role.CATCHING_UP;
             waitingFor = (leader == null ? "a leader" : leader) + " to send the log up to record "

@@ -21,6 +21,7 @@ public final class Stored {
     String votedFor = "";
     boolean incomplete;
     boolean putBack;
+    boolean hollow;
     Position committed = Position.EMPTY;
 
     @Nullable
@@ -80,6 +81,11 @@ public final class Stored {
     /** See {@link Answer#putBack}. */
     public void setPutBack(boolean putBack) {
         this.putBack = putBack;
+    }
+
+    /** See {@link Hollow}. */
+    public void setHollow(boolean hollow) {
+        this.hollow = hollow;
     }
 
     /** The last {@link Write.Committed}. */

@@ -25,4 +25,7 @@ public sealed interface Write {
 
     /** The copy has got back what damage, or being put back, may have cost it. */
     record Complete() implements Write {}
+
+    /** The copy begins or ceases to be {@link dev.tidelock.replication.raft.Hollow}. */
+    record Hollow(boolean lacksChunks) implements Write {}
 }

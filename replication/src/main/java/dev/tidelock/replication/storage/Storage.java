@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Storage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
     private static final String INCOMPLETE = "incomplete";
+    private static final String HOLLOW = "hollow";
     private static final String ASIDE = "damaged";
     private static final String CHUNKS = "chunks";
 
@@ -37,6 +38,7 @@ public final class Storage implements Closeable {
     private final VoteFile votes;
     private final HistoryFile history;
     private final boolean putBack;
+    private final boolean hollow;
     private volatile boolean incomplete;
 
     /**
@@ -69,6 +71,7 @@ public final class Storage implements Closeable {
         try {
             votes = opened.register(new VoteFile(disk, folder.vote()));
             incomplete = disk.kind(directory.resolve(INCOMPLETE)) != Disk.Kind.NOTHING;
+            hollow = disk.kind(directory.resolve(HOLLOW)) != Disk.Kind.NOTHING;
             snapshots = openSnapshots();
             chunks = new ChunkStore(disk, data.resolve(CHUNKS));
             history = opened.register(new HistoryFile(disk, data));
@@ -181,6 +184,20 @@ public final class Storage implements Closeable {
     /** Whether damage has cost it records, at this start or an earlier one, and it has not caught up since. */
     public boolean isIncomplete() {
         return incomplete;
+    }
+
+    /** Whether it was marked as lacking chunks of its snapshot when it was opened. */
+    public boolean isHollow() {
+        return hollow;
+    }
+
+    public void markHollow(boolean lacksChunks) throws IOException {
+        if (lacksChunks) {
+            disk.replace(directory.resolve(HOLLOW), new byte[0]);
+        } else {
+            disk.delete(directory.resolve(HOLLOW));
+            disk.syncDirectory(directory);
+        }
     }
 
     /** Says that it has caught up. */

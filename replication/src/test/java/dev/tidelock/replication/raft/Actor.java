@@ -6,6 +6,7 @@ import dev.tidelock.replication.storage.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -119,8 +120,7 @@ final class Actor implements Host {
             case Write.Restart _ -> entries.clear();
             case Write.Release release -> entries.headMap(release.firstIndex()).clear();
             case Write.Committed known -> committed = known.position();
-            case Write.Shrink _ -> {}
-            case Write.Complete _ -> {}
+            case Write.Shrink _, Write.Complete _, Write.Hollow _ -> {}
         }
     }
 
@@ -173,12 +173,17 @@ final class Actor implements Host {
     }
 
     @Override
+    public Optional<Runnable> earlyInstall(long index) {
+        return Optional.empty();
+    }
+
+    @Override
     public List<String> witnesses(String partner, String third) {
         return List.copyOf(stage.witnesses.keySet());
     }
 
     @Override
-    public boolean allConfirmVotes() {
+    public boolean hasNoEarlierRelease() {
         return true;
     }
 

@@ -24,6 +24,10 @@ final class BadDisks {
         return bad == null;
     }
 
+    boolean isBad(Server server) {
+        return server.equals(bad);
+    }
+
     void backUp(Server server) {
         backups.put(server.id, server.drive.backUp(group));
     }

@@ -13,6 +13,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
+import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
+import com.google.common.hash.HashCode;
+import dev.tidelock.replication.Chunks;
 
 /** A real {@link Replica} with its user: a state machine that tells the referee all, and appends while it leads. */
 final class Copy implements StateMachine {
@@ -20,6 +25,8 @@ final class Copy implements StateMachine {
     final Replica replica;
     private final World world;
     private final Referee referee;
+    private final Operator operator;
+    private final Backlog backlog;
     private State state = State.EMPTY;
     private long term;
     private boolean leads;
@@ -29,11 +36,13 @@ final class Copy implements StateMachine {
     private boolean stopping;
     private boolean stopped;
 
-    Copy(World world, Server server, String group, List<String> members, Referee referee) {
+    Copy(World world, Server server, Operator operator) {
         this.world = world;
         this.server = server;
-        this.referee = referee;
-        replica = server.replicas().startGroup(group, members, this, referee::hasRecords);
+        this.operator = operator;
+        referee = operator.referee;
+        backlog = new Backlog(world, server);
+        replica = server.replicas().startGroup(operator.group, operator.members(), this, referee::hasRecords);
     }
 
     State state() {
@@ -134,6 +143,33 @@ final class Copy implements StateMachine {
         STATE_MACHINE_CONTRACT.require(!leads || state.term() == term, "%s applies %s as leader", server, state);
         world.trace(() -> server + " applies " + state);
         referee.applied(server, before, state);
+        backlog.sealAt(state.records());
+    }
+
+    @Override
+    public void attach(Chunks files) {
+        backlog.attach(files);
+    }
+
+    @Override
+    public Set<HashCode> chunks() {
+        return backlog.listedAfter(state.records());
+    }
+
+    @Override
+    public Set<HashCode> chunksOf(InputStream snapshot) throws IOException {
+        return backlog.listedAfter(State.of(snapshot.readAllBytes()).records());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+        world.moment("chunks are gathered", server);
+        return backlog.gather(missing);
+    }
+
+    void checkHasChunks(String deed) {
+        Invariant.HOLLOW_COPY_HAS_NO_SAY.require(
+                referee.hasLosses() || !backlog.lacksAnyAfter(state.records()), "%s %s without its chunks", server, deed);
     }
 
     @Override
@@ -142,9 +178,17 @@ final class Copy implements StateMachine {
         State captured = state;
         // Large enough, at times, to travel in several pieces.
         int padding = world.random.nextInt(world.chance(0.2) ? 1000 : 10);
-        return output -> {
-            output.write(captured.toBytes());
-            output.write(new byte[padding]);
+        return new Snapshot() {
+            @Override
+            public void writeTo(OutputStream output) throws IOException {
+                output.write(captured.toBytes());
+                output.write(new byte[padding]);
+            }
+
+            @Override
+            public Set<HashCode> chunks() {
+                return backlog.listedAfter(captured.records());
+            }
         };
     }
 
@@ -153,11 +197,20 @@ final class Copy implements StateMachine {
         called("restore", !leads);
         state = State.of(snapshot.readAllBytes());
         referee.restored(server, state);
+        if (backlog.lacksAnyAfter(state.records())) {
+            world.moment("copy is hollow", server);
+            Invariant.CHUNKS_REPLACE_THE_LOG.require(
+                    referee.hasLosses() || operator.disks.isBad(server) || !referee.hasReliedOn(server),
+                    "%s has restored %s without its chunks",
+                    server,
+                    state);
+        }
     }
 
     @Override
     public void becameLeader(long next) {
         called("becameLeader", !leads && next > term);
+        checkHasChunks("leads");
         leads = true;
         term = next;
         appended = 0;

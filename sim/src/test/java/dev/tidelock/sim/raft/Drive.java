@@ -89,6 +89,8 @@ final class Drive {
     void flipBit(String group) {
         Map<Path, byte[]> files = backUp(group);
         files.values().removeIf(content -> content.length == 0);
+        // Mending those is the business of a copy's user.
+        files.keySet().removeIf(file -> file.toString().contains("/chunks/"));
         if (!files.isEmpty()) {
             Map.Entry<Path, byte[]> file = world.pick(files.entrySet());
             withoutFaults(() -> disk.flipBit(file.getKey(), world.random.nextInt(file.getValue().length)));

@@ -25,6 +25,12 @@ enum Invariant {
     COMPLETIONS_ONCE_AND_IN_ORDER,
     /** Beginnings and ends of terms alternate, a leader is not restored, and a stopped copy makes no call. */
     STATE_MACHINE_CONTRACT,
+    /** A copy that lacks a chunk which its state lists neither votes nor leads. */
+    HOLLOW_COPY_HAS_NO_SAY,
+
+    /** No copy gives up a good disk's records for a snapshot whose chunks it lacks. */
+    CHUNKS_REPLACE_THE_LOG,
+
     /** With at most one bad disk, no copy asks for an operator. */
     NO_NEEDLESS_STOP,
     /** With more, a group stops if it has evidence of a loss, and never serves without what an intact copy had. */

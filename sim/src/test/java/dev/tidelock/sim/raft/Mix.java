@@ -31,6 +31,9 @@ final class Mix {
     /** Whether some records fill a message, so that a follower catches up in steps. */
     final boolean largeRecords;
 
+    /** Whether records seal chunks, which a snapshot only lists. */
+    final boolean backlogs;
+
     final ReplicationOptions options;
 
     Mix(World world) {
@@ -51,6 +54,7 @@ final class Mix {
         faultEveryMillis = world.pick(List.of(200, 600, 2000));
         longestFaultMillis = world.pick(List.of(100, 1000, 4000));
         largeRecords = world.chance(0.01);
+        backlogs = world.chance(0.3);
         long snapshotBytes = largeRecords ? 4 << 20 : world.pick(List.of(400, 2000, 8000, 1 << 20));
         options = new ReplicationOptions(snapshotBytes);
     }

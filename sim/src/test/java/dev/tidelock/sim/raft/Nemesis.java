@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Causes a run's faults: at random times, and at the moments that the seed has chosen. Each ends by itself. */
 final class Nemesis {
@@ -15,6 +16,8 @@ final class Nemesis {
     private final World world;
     private final List<Trouble> troubles = new ArrayList<>();
     private final Map<String, Double> oddsByMoment = new HashMap<>();
+
+    private @Nullable Server rebuilding;
 
     Nemesis(World world) {
         this.world = world;
@@ -37,6 +40,9 @@ final class Nemesis {
         if (world.mix.badDisks) {
             add("disk is damaged in use", this::damage);
             troubles.add(new Trouble("disk is replaced", this::replaceDisk));
+            if (world.mix.backlogs) {
+                troubles.add(new Trouble("disk is rebuilt, and another server fails", this::failDuringRebuild));
+            }
             world.every(1500, () -> world.pick(world.groups.values()).disks.backUp(anyServer()));
         }
         world.every(world.mix.faultEveryMillis, () -> strike(anyServer()));
@@ -50,6 +56,10 @@ final class Nemesis {
     }
 
     private void consider(String moment, Server server) {
+        if (server.equals(rebuilding) && moment.equals("chunks are gathered") && world.stormy) {
+            rebuilding = null;
+            world.clock.after(0, () -> cutOffAllButLeaders(server));
+        }
         double odds = oddsByMoment.computeIfAbsent(moment, _ -> world.pick(List.of(0.0, 0.0, 0.0, 0.02, 0.1, 0.5)));
         if (world.stormy && odds > 0 && world.chance(odds)) {
             Server victim = world.chance(0.7) ? server : anyServer();
@@ -130,6 +140,18 @@ final class Nemesis {
     private void replaceDisk(Server server) {
         crash(server, true);
         world.groups.values().forEach(group -> group.disks.replace(server));
+    }
+
+    private void failDuringRebuild(Server server) {
+        replaceDisk(server);
+        rebuilding = server;
+    }
+
+    private void cutOffAllButLeaders(Server spared) {
+        world.servers.values().stream()
+                .filter(server -> !server.equals(spared) && server.copies.values().stream().noneMatch(Copy::leads))
+                .filter(_ -> world.chance(0.8))
+                .forEach(server -> cut(server, true, true));
     }
 
     private void damage(Server server) {

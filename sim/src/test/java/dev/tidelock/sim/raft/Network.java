@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.net.Loop;
 import dev.tidelock.net.Messenger;
 import dev.tidelock.replication.raft.Envelope;
+import dev.tidelock.replication.raft.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -84,6 +85,10 @@ final class Network {
             long arrivalNanos =
                     link.lastArrivalNanos.merge(channel, Math.max(now, link.heldUntilNanos) + delayNanos, Math::max);
             world.clock.at(arrivalNanos, () -> to.endpoint().receive(from.id, channel, bytes));
+        }
+        Copy sender = from.copies.get(envelope.groupId());
+        if (sender != null && envelope.message() instanceof Message.Ballot ballot && ballot.granted()) {
+            sender.checkHasChunks("votes");
         }
         requireNonNull(world.groups.get(envelope.groupId())).referee.overhear(from, to, envelope.message());
     }

@@ -88,7 +88,7 @@ final class Operator {
     /** Starts the server's copy if it should have one. */
     void tend(Server server) {
         if (server.isUp() && hosts.contains(server.id) && !server.copies.containsKey(group)) {
-            server.copies.put(group, new Copy(world, server, group, members, referee));
+            server.copies.put(group, new Copy(world, server, this));
         }
     }
 
@@ -101,6 +101,7 @@ final class Operator {
                 world.note("copy is destroyed", server + " " + group);
                 server.drive.withoutFaults(() -> server.replicas().destroyGroup(group));
                 disks.noteDestroyed(server);
+                referee.noteDestroyed(server);
             }
             tend(server);
         });

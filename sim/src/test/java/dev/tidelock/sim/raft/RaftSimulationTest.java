@@ -37,6 +37,7 @@ class RaftSimulationTest {
                         "fsync fails",
                         "handover ends",
                         "handover is cut short",
+                        "hollow copy acknowledges",
                         "logs differ",
                         "promise is lodged",
                         "promise is vouched for",
@@ -44,7 +45,9 @@ class RaftSimulationTest {
                         "snapshot is fetched",
                         "snapshot is restored",
                         "state is emptied",
-                        "survivors are named");
+                        "survivors are named",
+"term is fenced",
+"votes are to be confirmed");
     }
 
     @Test

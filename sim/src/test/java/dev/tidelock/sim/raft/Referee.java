@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Judges one group by what its state machines are told. It looks inside no copy. */
@@ -45,6 +47,10 @@ final class Referee {
     /** Once histories may fork: the end of the one that was served last. The rules of a single history are then not judged. */
     private @Nullable State tip;
 
+    /** Those that have acknowledged an entry while they had all their chunks. */
+    private final Set<Server> reliedOn = new HashSet<>();
+
+    private boolean recovered;
     private Scrutineer scrutineer;
     private long servingTerm;
     private long confirmations;
@@ -64,6 +70,19 @@ final class Referee {
 
     boolean allowsForks() {
         return tip != null;
+    }
+
+    /** Whether more has been lost than a group must survive. */
+    boolean hasLosses() {
+        return recovered || allowsForks();
+    }
+
+    boolean hasReliedOn(Server server) {
+        return reliedOn.contains(server);
+    }
+
+    void noteDestroyed(Server server) {
+        reliedOn.remove(server);
     }
 
     /** Whether one state has all the records of another. */
@@ -140,6 +159,13 @@ final class Referee {
             }
             return;
         }
+        if (message instanceof Message.Saved saved && saved.index() > 0) {
+            if (saved.hollow()) {
+                world.moment("hollow copy acknowledges", from);
+            } else {
+                reliedOn.add(from);
+            }
+        }
         notary.overhear(from.id, to.id, message);
         if (message instanceof Message.Vouch vouch && to.drive.memory.holds(vouch.promise())) {
             world.note("own machine vouches", to);
@@ -153,5 +179,6 @@ final class Referee {
         history.subList(records + 1, history.size()).clear();
         scrutineer = new Scrutineer(world);
         servingTerm = 0;
+        recovered = true;
     }
 }

@@ -60,7 +60,7 @@ final class Server {
         drive.heal();
         drive.withoutFaults(() -> replicas = new Replicas(environment, Drive.GROUPS, world.mix.options, drive.memory));
         replicas().setClusterId("production");
-        replicas().assumeConfirmedVotes();
+        replicas().ruleOutEarlierReleases();
         world.groups.values().forEach(group -> group.tend(this));
     }
 

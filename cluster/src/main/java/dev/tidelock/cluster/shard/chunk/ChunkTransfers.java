@@ -20,6 +20,7 @@ import dev.tidelock.cluster.shard.chunk.ChunkService.Listing;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.environment.Throttle;
 import dev.tidelock.replication.Chunks;
+import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.storage.ChunkStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,7 +42,7 @@ import java.util.concurrent.Semaphore;
  * another shard, have that shard list them, and go on listing them until none is {@link #lacking}.
  */
 public final class ChunkTransfers implements AutoCloseable {
-    /** What one server fetches at most, which leaves a disk and a fast network most of their time for clients. */
+    /** What one server fetches at most, which leaves a disk and a fast network most of their time for clients. It does not bind a copy that its shard waits for. */
     private static final int BYTES_PER_SECOND = 128 << 20;
 
     /** On a slow link, whatever is in flight is ahead of the logs' records. */
@@ -98,10 +99,10 @@ public final class ChunkTransfers implements AutoCloseable {
     /** Its source has checked the whole chunk. The shard's own servers are asked first. */
     public Chunks.Piece fetchPiece(int shard, HashCode hash, int offset) {
         try {
-            return fetchFrom(locate(shard, List.of(hash)).get(hash), hash, offset);
+            return fetchFrom(locate(shard, List.of(hash)).get(hash), hash, offset, true);
         } catch (ClusterException _) {
             // The first server to offer it may have found its own file damaged.
-            return fetchFrom(holders(shard), hash, offset);
+            return fetchFrom(holders(shard), hash, offset, true);
         }
     }
 
@@ -139,6 +140,13 @@ public final class ChunkTransfers implements AutoCloseable {
         return listed.stream()
                 .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
                 .toList();
+    }
+
+    /** On a leader: whether commits rest on a hollow copy that has yet to save one of these. */
+    public boolean isAwaitedByStandIn(ChunkHolder leader, Collection<HashCode> hashes) {
+        return leader.group().status().copies().stream()
+                .filter(GroupStatus.Copy::standsIn)
+                .anyMatch(copy -> !missing(copy.serverId(), leader.shard(), hashes).isEmpty());
     }
 
     /** Those of these that each of the shard's copies says it lacks. One that is silent, or has yet to replay its log, may have any. */
@@ -229,12 +237,14 @@ public final class ChunkTransfers implements AutoCloseable {
     }
 
     /** Tries the servers in their order. */
-    Chunks.Piece fetchFrom(List<String> servers, HashCode hash, int offset) {
+    Chunks.Piece fetchFrom(List<String> servers, HashCode hash, int offset, boolean paced) {
         ClusterException failure = Waiting.unavailable("no server that answers has the chunk " + hash);
         for (String server : servers) {
             try {
                 ByteString content = read(server, new ChunkService.Place(ChunkService.ANY_SHARD, hash, offset));
-                pace.take(Math.max(1, content.size()));
+                if (paced) {
+                    pace.take(Math.max(1, content.size()));
+                }
                 return new Chunks.Piece(offset, content);
             } catch (ClusterException e) {
                 failure.addSuppressed(e);

@@ -14,7 +14,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -149,8 +151,9 @@ public final class CopyChunks implements ChunkSink {
      * A sweep may delete what the engine has written before its seal is applied. Applying it then writes the file again.
      *
      * @param inputs runs the answers on the engine's thread
+     * @param withheld says if chunks must not be read yet. It may block.
      */
-    public ChunkIo forEngine(Executor inputs, LongSupplier headBytes, IntSupplier chunkGrowth) {
+    public ChunkIo forEngine(Executor inputs, LongSupplier headBytes, IntSupplier chunkGrowth, Predicate<List<HashCode>> withheld) {
         return new ChunkIo() {
             @Override
             public long headBytes() {
@@ -174,12 +177,23 @@ public final class CopyChunks implements ChunkSink {
 
             @Override
             public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
-                start(readers, () -> ChunkFormat.decode(readOrFetch(chunk.hash())), loaded, failed);
+                startRead(List.of(chunk), () -> ChunkFormat.decode(readOrFetch(chunk.hash())), loaded, failed);
             }
 
             @Override
             public void readItems(List<Place> places, Consumer<List<Value>> loaded, Runnable failed) {
-                start(readers, () -> itemReader.read(places), loaded, failed);
+                startRead(places.stream().map(Place::chunk).toList(), () -> itemReader.read(places), loaded, failed);
+            }
+
+            private void startRead(
+                    List<Chunk> chunks, Work<List<Value>> read, Consumer<List<Value>> loaded, Runnable failed) {
+                start(
+                        readers,
+                        () -> withheld.test(chunks.stream().map(Chunk::hash).distinct().toList())
+                                ? Optional.<List<Value>>empty()
+                                : Optional.of(read.run()),
+                        items -> items.ifPresentOrElse(loaded, () -> AFTER_A_PAUSE.execute(() -> inputs.execute(failed))),
+                        failed);
             }
 
             private <T> void start(Executor workers, Work<T> work, Consumer<T> succeeded, Runnable failed) {

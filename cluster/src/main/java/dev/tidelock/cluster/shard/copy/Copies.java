@@ -110,9 +110,9 @@ public final class Copies implements ChunkHolders {
         replication.setClusterId(clusterId);
     }
 
-    /** See {@link Replication#assumeConfirmedVotes}. */
-    public void assumeConfirmedVotes() {
-        replication.assumeConfirmedVotes();
+    /** See {@link Replication#ruleOutEarlierReleases}. */
+    public void ruleOutEarlierReleases() {
+        replication.ruleOutEarlierReleases();
     }
 
     public @Nullable Copy get(int shard) {

@@ -175,6 +175,10 @@ public final class Copy implements LocalCopy, ChunkHolder {
 
     @Override
     public Runnable feed(Reader reader, Sink sink) {
+        if (group().isHollow()) {
+            sink.ended();
+            return () -> {};
+        }
         return feeds.open(reader, sink);
     }
 

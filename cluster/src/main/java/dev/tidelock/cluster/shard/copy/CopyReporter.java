@@ -47,8 +47,9 @@ final class CopyReporter {
             compared = null;
         }
         boolean gathering = copy.repair().isGathering();
-        HashCode unoffered = gathering ? copy.repair().unoffered() : null;
-        Wait stop = stop(status, stopped);
+        boolean hollow = copy.group().isHollow();
+        HashCode unoffered = gathering || hollow ? copy.repair().unoffered() : null;
+        Wait stop = hollow && unoffered != null && status.leader() == null ? unfillable(unoffered) : stop(status, stopped);
         String waitingFor = stop == null ? waitingFor(status, serving, checking, unoffered) : stop.words();
         return new CopyReport(
                 shard,
@@ -62,6 +63,14 @@ final class CopyReporter {
                 lead.isBroken() ? "a new leader, since the engine failed" : waitingFor,
                 gathering,
                 unoffered != null);
+    }
+
+    /** It votes for nobody until it has the chunk, so there may be no leader to say that the chunk is lost. */
+    private Wait unfillable(HashCode chunk) {
+        return new Wait(
+                CopyReport.Stop.INCOMPLETE,
+                "chunks that no server that answers has, such as " + Losses.fileOf(shard, chunk)
+                        + "; start a server that has them, or run `recover`");
     }
 
     private @Nullable Wait stop(GroupStatus status, @Nullable String stopped) {

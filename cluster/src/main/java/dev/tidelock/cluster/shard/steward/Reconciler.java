@@ -144,7 +144,7 @@ public final class Reconciler implements AutoCloseable {
             copies.noteAssigned(catalog);
         }
         if (catalog.level() >= Levels.TYPED) {
-            copies.assumeConfirmedVotes();
+            copies.ruleOutEarlierReleases();
         }
         long shared = catalog.history().contains(addressedVersion) ? addressedVersion : 0;
         catalog.servers().rows().forEach((id, row) -> {

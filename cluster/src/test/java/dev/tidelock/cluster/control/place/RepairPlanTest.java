@@ -277,6 +277,72 @@ class RepairPlanTest {
         assertThat(catalog.copies(9)).containsExactlyInAnyOrder("s0", "s2", "s3");
     }
 
+    @ParameterizedTest
+    @CsvSource({"5,5,3", "6,6,3", "9,9,3", "12,6,3", "8,8,2", "7,7,1", "10,10,4", "80,80,3"})
+    void aConversionIsOneMoveForEachShardAndSpreadsEvenly(int servers, int machines, int sites) {
+        enrol(servers, machines, sites);
+        for (int copies : new int[] {5, 3}) {
+            Catalog before = catalog;
+            edit(edit -> edit.setCopyCount(copies));
+            assertThat(settle()).isBetween(servers, servers + servers / 4);
+            assertThat(catalog.dataShards()).allSatisfy(shard -> {
+                assertThat(shard.copies())
+                        .hasSize(copies)
+                        .startsWith(before.copies(shard.id()).getFirst());
+                assertThat(distinct(shard, Server::machine)).isEqualTo(copies);
+                assertThat(mostAtASite(shard)).isEqualTo(Math.ceilDiv(copies, sites));
+            });
+        }
+    }
+
+    @Test
+    void fiveCopiesLeaveALostSiteAndReturnToIt() {
+        edit(edit -> edit.setCopyCount(5));
+        enrol(9, 9, 3);
+
+        setState(Enrolment.State.AWAY, "s0", "s3", "s6");
+        settle();
+        assertThat(held()).hasSize(6);
+        assertThat(catalog.dataShards()).allMatch(shard -> shard.copies().size() == 5 && mostAtASite(shard) == 3);
+
+        setState(Enrolment.State.ACTIVE, "s0", "s3", "s6");
+        settle();
+        assertThat(catalog.dataShards()).allMatch(shard -> shard.copies().size() == 5 && mostAtASite(shard) == 2);
+    }
+
+    @Test
+    void shardsKeepThreeCopiesWhileOneSiteWouldGetThreeOfFive() {
+        enrol(7, 7, 3);
+        setState(Enrolment.State.DRAINING, "s4", "s5");
+        settle();
+
+        edit(edit -> edit.setCopyCount(5));
+        assertThat(settle()).isZero();
+
+        setState(Enrolment.State.ACTIVE, "s4");
+        settle();
+        assertThat(catalog.dataShards()).allMatch(shard -> shard.copies().size() == 5 && mostAtASite(shard) == 2);
+    }
+
+    @Test
+    void aShardWithSiteDurabilityKeepsThreeOfFive() {
+        edit(edit -> edit.setCopyCount(5));
+        enrol(18, 18, 3);
+        Server home = catalog.requireServer("s0").server();
+        edit(edit -> edit.put(new CopyPlacer(catalog, LiveServers.EVERYONE).create(99, home, true)));
+        settle();
+        assertThat(catalog.copies(99)).hasSize(3);
+    }
+
+    private long mostAtASite(Shard shard) {
+        return shard.copies().stream()
+                .map(id -> catalog.requireServer(id).server().site())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
+    }
+
     private void moveToNewSite(String id) {
         Server moved = new Server(id, "new", catalog.requireServer(id).server().machine(), "", "", "", 0);
         edit(edit -> edit.put(new Enrolment(moved, Enrolment.State.ACTIVE, "0.2.0")));

@@ -1,0 +1,55 @@
+package dev.tidelock.replication.raft;
+
+import dev.tidelock.replication.raft.Message.Offer;
+
+/**
+ * Lets an empty copy on which a majority depends take its leader's snapshot before the chunks that it lists, and so acknowledge
+ * records while it fetches them. Until it has them it is <i>hollow</i>, also after a restart: it neither votes nor leads, and
+ * counts as a bad disk.
+ *
+ * <p>A copy that has a log must not do that. Its log may be the second place of items that it would get back only as chunks.
+ */
+public final class Hollow {
+    private final Raft raft;
+    private boolean lacksChunks;
+    private boolean awaited;
+
+    Hollow(Raft raft, boolean stored) {
+        this.raft = raft;
+        lacksChunks = stored;
+    }
+
+    public boolean lacksChunks() {
+        return lacksChunks;
+    }
+
+    /** Whether its group can commit nothing, or elect nobody, without the chunks that it is fetching. */
+    public boolean isAwaited() {
+        return lacksChunks || awaited;
+    }
+
+    /** For a snapshot that the log does not lead up to. */
+    void consider(Offer offer) {
+        awaited = offer.awaited();
+        if (awaited && !lacksChunks && raft.log.last().equals(Position.EMPTY) && raft.host.hasNoEarlierRelease()) {
+            raft.host.earlyInstall(offer.snapshot().index()).ifPresent(install -> {
+                lacksChunks = true;
+                raft.writes.issue(new Write.Hollow(true));
+                raft.writes.afterSaved(install);
+            });
+        }
+    }
+
+    void noteStreaming() {
+        awaited = false;
+    }
+
+    /** The chunks are saved, or an operator has given up those that no survivor has. */
+    public void fill() {
+        if (lacksChunks) {
+            lacksChunks = false;
+            raft.writes.issue(new Write.Hollow(false));
+            raft.noteIfComplete();
+        }
+    }
+}
