@@ -5,16 +5,22 @@ A shard that needs a server which never returns waits, since no disk is trusted 
 stopped after `--patience`, the script runs `recover --all`, and they must then work. It must name each queue that lost
 an item. After a power cut two copies of every shard are intact, so it must say that nothing was lost, and be right.
 
+What the number of `--copies` promises to ride out must need no operator.
+
 power_cut            All servers lose power, and one never returns. `power_cut_site`: a site never returns.
                      With `--catalog`, that one has a copy of the catalog.
 site_then_server     A site is lost, and `--gap` seconds later one more server.
 site_then_reboot     A site is lost, and `--gap` seconds later one more server loses power and returns.
 server_then_site     A server is lost, and `--gap` seconds later another site loses power and returns.
 site_then_site       A site is lost, and `--gap` seconds later another site loses power and returns.
+two_servers          Two of the catalog's servers are lost at once. `site`: a site is.
+server_then_disk     A server is lost, and `--gap` seconds later another returns with an old disk, and then with none.
+convert              The cluster goes to the other number of copies and back, and a server restarts during each.
 one_way              Four one-way or partial partitions in turn."""
 
 import hashlib
 import json
+import shutil
 import subprocess
 import threading
 import time
@@ -27,6 +33,11 @@ from harness.sites import Sites, pins
 QUEUE = "(in, out) { fifo<1000000>(in, out) }"
 CUT = "(in, out) { sync(in, x) fifo<1000000>(x, out) }"
 WAYS = "power_cut power_cut_site site_then_server site_then_reboot server_then_site site_then_site one_way".split()
+WAYS += "two_servers site server_then_disk convert".split()
+UNAIDED = {
+    3: {"site", "site_then_reboot", "server_then_site", "convert", "one_way"},
+    5: {"site", "two_servers", "server_then_disk", "power_cut", "convert", "one_way"},
+}
 
 
 class Stream:
@@ -103,9 +114,9 @@ class Machines:
 
 
 def case() -> Verdict:
-    args = options(way=tuple(WAYS), servers=9, gap=8.0, replace_after=20, patience=60, catalog=False)
+    args = options(way=tuple(WAYS), servers=9, gap=8.0, replace_after=20, patience=60, catalog=False, copies=3)
     how = "--rtt", "a-b=4ms,a-c=10ms,b-c=12ms", f"--server-option=--replace-after={args.replace_after}s"
-    with Sites(*how, size=args.servers, heap="384m") as c:
+    with Sites(*how, "--copies", str(args.copies), size=args.servers, heap="384m") as c:
         site = {name: [n for n, server in enumerate(c.servers) if server.site == name] for name in "abc"}
         c.deploy("split", QUEUE, pins(a="in", b="out"))
         c.deploy("cut", CUT, pins(a="in", b="x out"))
@@ -141,6 +152,17 @@ def case() -> Verdict:
                 c.heal()
                 time.sleep(10)
                 report("healed")
+        elif args.way == "convert":
+            for copies in 8 - args.copies, args.copies:
+                convert(c, machines, copies)
+                report(f"with {copies} copies")
+        elif args.way == "site":
+            machines.off(site["c"])
+        elif args.way == "two_servers":
+            two = [n for n, server in enumerate(c.servers) if server.id in status["catalog"]["copies"] and n != via]
+            machines.off(two[:2])
+        elif args.way == "server_then_disk":
+            spoil(c, machines, site["c"][0], site["a"][0], args.gap)
         elif args.way.startswith("power_cut"):
             gone = site["c"] if args.way.endswith("site") else [site["c"][0 if args.catalog else -1]]
             machines.off(list(range(c.size)))
@@ -179,7 +201,39 @@ def case() -> Verdict:
     named = set(verdict["connectors"])
     true = set(spoilt) <= named and not (args.way.startswith("power_cut") and "may have" in verdict["message"])
     figure = f"{len(stopped)} connectors stand still, {len(spoilt)} lost items, and recover named {len(named)}"
-    return not stopped and true, figure
+    aided = bool(verdict["message"]) and args.way in UNAIDED[args.copies]
+    return not stopped and true and not aided, figure + (", which needed an operator" if aided else "")
+
+
+def convert(c: Cluster, machines: Machines, copies: int) -> None:
+    c.call("copies", {"copies": copies}).check()
+    machines.off([0])
+    machines.on([0])
+    require(until(lambda: c.call("copies", {}, 1).body.get("converting") == 0, 120), "the conversion does not end")
+    c.await_health()
+    status = c.call("status", {}, 1).body
+    sites = {server.id: server.site for server in c.servers}
+    for shard in status["catalog"], *status["shards"]:
+        require(len(shard["copies"]) == status["copies"] == copies, f"shard {shard} does not have {copies} copies")
+        say(f"  shard {shard['id']} is at", *sorted(sites[server] for server in shard["copies"]))
+
+
+def spoil(c: Cluster, machines: Machines, dead: int, spoilt: int, gap: float) -> None:
+    data = c.servers[spoilt].data
+    backup = data.with_name("backup")
+    machines.off([spoilt])
+    shutil.copytree(data, backup)
+    machines.on([spoilt])
+    c.await_health()
+    machines.off([dead])
+    for old in True, False:
+        time.sleep(gap)
+        machines.off([spoilt])
+        shutil.rmtree(data)
+        if old:
+            backup.rename(data)
+        machines.on([spoilt])
+        require(until(lambda: c.ready(spoilt), 60), "the server does not catch up")
 
 
 def end(status: dict[str, object], waits: dict[str, float]) -> str:

@@ -209,7 +209,10 @@ class ChunksTest {
         cluster.commit(5);
         assertThat(cluster.server(rebuilt).group().isHollow()).isTrue();
         assertThat(cluster.status(leader).copies()).anyMatch(GroupStatus.Copy::standsIn);
-        assertThatThrownBy(() -> cluster.server(leader).group().transferLeadership(rebuilt).join())
+        assertThatThrownBy(() -> cluster.server(leader)
+                        .group()
+                        .transferLeadership(rebuilt)
+                        .join())
                 .hasMessageContaining("has not caught up");
 
         Ledger.Gathering filling = late.gatherings.take();
@@ -217,7 +220,8 @@ class ChunksTest {
             var _ = late.files().put(cluster.server(leader).ledger().files().read(hash));
         }
         filling.done().complete(true);
-        eventually(() -> assertThat(cluster.server(rebuilt).group().hasCaughtUp()).isTrue());
+        eventually(
+                () -> assertThat(cluster.server(rebuilt).group().hasCaughtUp()).isTrue());
         late.readAllChunks();
     }
 

@@ -34,7 +34,8 @@ class GroupTest extends ClusterTest {
         cluster.assertAllAgree();
         assertThat(leader.ledger().numbers()).hasSize(2000);
         eventually(() -> assertThat(leader.group().status().copies())
-                .containsExactly(new Copy("a", 0, true, false), new Copy("b", 0, true, false), new Copy("c", 0, true, false)));
+                .containsExactly(
+                        new Copy("a", 0, true, false), new Copy("b", 0, true, false), new Copy("c", 0, true, false)));
     }
 
     @Test

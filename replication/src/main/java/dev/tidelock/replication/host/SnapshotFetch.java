@@ -1,5 +1,7 @@
 package dev.tidelock.replication.host;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.HashCode;
 import dev.tidelock.replication.raft.Checkpoint;
 import dev.tidelock.replication.raft.Message;
@@ -9,7 +11,6 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -176,7 +177,8 @@ final class SnapshotFetch {
         }
         return Optional.of(() -> run.offLoop(writer, () -> {
             if (!running.over) {
-                LOG.warn("{} needs this copy, which acknowledges records before it has its chunks", run.setting.groupId);
+                LOG.warn(
+                        "{} needs this copy, which acknowledges records before it has its chunks", run.setting.groupId);
                 commit(running, requireNonNull(running.draft), checkpoint);
             }
             run.post(then);

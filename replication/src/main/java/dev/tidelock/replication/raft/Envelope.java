@@ -52,7 +52,11 @@ public record Envelope(String groupId, Message message) {
             case Mismatch m ->
                 out.kind('m').numbers(m.term(), m.previousIndex()).position(m.hint());
             case Offer m ->
-                out.kind('o').numbers(m.term()).position(m.snapshot()).history(m.history()).addedFlag(m.awaited());
+                out.kind('o')
+                        .numbers(m.term())
+                        .position(m.snapshot())
+                        .history(m.history())
+                        .addedFlag(m.awaited());
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());

@@ -103,7 +103,10 @@ final class Gate {
 
     /** Whether this copy may vote, in a term, for a candidate whose log ends at a position. */
     boolean mayElect(long term, Position candidate) {
-        return open && term > spentTerm && candidate.reaches(floor()) && !raft.hollow().lacksChunks();
+        return open
+                && term > spentTerm
+                && candidate.reaches(floor())
+                && !raft.hollow().lacksChunks();
     }
 
     long dueNanos() {

@@ -243,7 +243,8 @@ public final class Leader {
 
     private void track(String server) {
         if (!server.equals(raft.self)) {
-            followers.computeIfAbsent(server, _ -> new Progress(server, term, host, log, raft::history, () -> awaits(server)));
+            followers.computeIfAbsent(
+                    server, _ -> new Progress(server, term, host, log, raft::history, () -> awaits(server)));
         }
     }
 
@@ -337,7 +338,9 @@ public final class Leader {
                                 server,
                                 Math.max(0, log.commitIndex() - follower(server).matchIndex()),
                                 follower(server).isWithin(CAUGHT_UP_NANOS),
- needsHollow && follower(server).isHollow() && follower(server).isPresent()))
+                                needsHollow
+                                        && follower(server).isHollow()
+                                        && follower(server).isPresent()))
                 .toList();
     }
 

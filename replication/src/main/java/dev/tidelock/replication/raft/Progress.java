@@ -112,7 +112,8 @@ final class Progress {
     }
 
     private void load() {
-        if (bytesInFlight < WINDOW_FROM_DISK_BYTES) {
+        // A copy becomes hollow only when clients wait for it.
+        if (bytesInFlight < WINDOW_FROM_DISK_BYTES || hollow) {
             loading = true;
             log.load(nextIndex, log.last().index(), MESSAGE_BYTES, entries -> {
                 loading = false;

@@ -556,7 +556,9 @@ public final class Raft {
 
     public LogReport report() {
         return new LogReport(
-                history(), log.members(), !putBack && !incomplete && !hollow.lacksChunks() && !history().isEmpty());
+                history(),
+                log.members(),
+                !putBack && !incomplete && !hollow.lacksChunks() && !history().isEmpty());
     }
 
     String votedFor() {
@@ -569,7 +571,8 @@ public final class Raft {
 
     Answer answer() {
         History history = history();
-        boolean lacksRecords = incomplete || hollow.lacksChunks() || (log.last().equals(Position.EMPTY) && host.hadRecords());
+        boolean lacksRecords =
+                incomplete || hollow.lacksChunks() || (log.last().equals(Position.EMPTY) && host.hadRecords());
         Position committed = log.positionAt(log.commitIndex());
         // A copy that is only about to join cannot lead, so nobody could reach a floor that it alone has.
         Position position = log.members().all().contains(self) ? log.last() : committed;

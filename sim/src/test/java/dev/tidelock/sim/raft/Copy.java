@@ -4,6 +4,8 @@ import static dev.tidelock.sim.raft.Invariant.COMPLETIONS_ONCE_AND_IN_ORDER;
 import static dev.tidelock.sim.raft.Invariant.NO_COPY_HITS_A_BUG;
 import static dev.tidelock.sim.raft.Invariant.STATE_MACHINE_CONTRACT;
 
+import com.google.common.hash.HashCode;
+import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.StateMachine;
@@ -11,13 +13,11 @@ import dev.tidelock.replication.host.Replica;
 import dev.tidelock.sim.raft.Referee.State;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
-import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
-import com.google.common.hash.HashCode;
-import dev.tidelock.replication.Chunks;
 
 /** A real {@link Replica} with its user: a state machine that tells the referee all, and appends while it leads. */
 final class Copy implements StateMachine {
@@ -169,7 +169,10 @@ final class Copy implements StateMachine {
 
     void checkHasChunks(String deed) {
         Invariant.HOLLOW_COPY_HAS_NO_SAY.require(
-                referee.hasLosses() || !backlog.lacksAnyAfter(state.records()), "%s %s without its chunks", server, deed);
+                referee.hasLosses() || !backlog.lacksAnyAfter(state.records()),
+                "%s %s without its chunks",
+                server,
+                deed);
     }
 
     @Override

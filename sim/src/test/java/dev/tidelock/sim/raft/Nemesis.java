@@ -149,7 +149,8 @@ final class Nemesis {
 
     private void cutOffAllButLeaders(Server spared) {
         world.servers.values().stream()
-                .filter(server -> !server.equals(spared) && server.copies.values().stream().noneMatch(Copy::leads))
+                .filter(server -> !server.equals(spared)
+                        && server.copies.values().stream().noneMatch(Copy::leads))
                 .filter(_ -> world.chance(0.8))
                 .forEach(server -> cut(server, true, true));
     }

@@ -46,8 +46,8 @@ class RaftSimulationTest {
                         "snapshot is restored",
                         "state is emptied",
                         "survivors are named",
-"term is fenced",
-"votes are to be confirmed");
+                        "term is fenced",
+                        "votes are to be confirmed");
     }
 
     @Test

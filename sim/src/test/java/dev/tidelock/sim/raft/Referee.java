@@ -8,10 +8,10 @@ import dev.tidelock.replication.raft.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Judges one group by what its state machines are told. It looks inside no copy. */

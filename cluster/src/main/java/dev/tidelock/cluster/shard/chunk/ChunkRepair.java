@@ -226,13 +226,16 @@ public final class ChunkRepair {
     }
 
     private boolean fetch(List<HashCode> batch, ListMultimap<HashCode, String> sources) {
-        return onFetchers(batch.stream().filter(sources::containsKey).toList(), hash -> chunks.has(hash) || fetch(hash, sources.get(hash)));
+        return onFetchers(
+                batch.stream().filter(sources::containsKey).toList(),
+                hash -> chunks.has(hash) || fetch(hash, sources.get(hash)));
     }
 
     private boolean fetch(HashCode hash, List<String> servers) {
         try {
             for (int offset = 0; transfers.hasRoom(); offset += Chunks.PIECE_BYTES) {
-                Chunks.Piece piece = transfers.fetchFrom(servers, hash, offset, !copy.group().isAwaited());
+                Chunks.Piece piece =
+                        transfers.fetchFrom(servers, hash, offset, !copy.group().isAwaited());
                 chunks.files().putPiece(hash, piece);
                 if (piece.last()) {
                     return true;

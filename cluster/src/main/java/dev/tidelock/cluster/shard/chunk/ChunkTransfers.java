@@ -146,7 +146,8 @@ public final class ChunkTransfers implements AutoCloseable {
     public boolean isAwaitedByStandIn(ChunkHolder leader, Collection<HashCode> hashes) {
         return leader.group().status().copies().stream()
                 .filter(GroupStatus.Copy::standsIn)
-                .anyMatch(copy -> !missing(copy.serverId(), leader.shard(), hashes).isEmpty());
+                .anyMatch(copy ->
+                        !missing(copy.serverId(), leader.shard(), hashes).isEmpty());
     }
 
     /** Those of these that each of the shard's copies says it lacks. One that is silent, or has yet to replay its log, may have any. */

@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +153,8 @@ public final class CopyChunks implements ChunkSink {
      * @param inputs runs the answers on the engine's thread
      * @param withheld says if chunks must not be read yet. It may block.
      */
-    public ChunkIo forEngine(Executor inputs, LongSupplier headBytes, IntSupplier chunkGrowth, Predicate<List<HashCode>> withheld) {
+    public ChunkIo forEngine(
+            Executor inputs, LongSupplier headBytes, IntSupplier chunkGrowth, Predicate<List<HashCode>> withheld) {
         return new ChunkIo() {
             @Override
             public long headBytes() {
@@ -189,10 +190,14 @@ public final class CopyChunks implements ChunkSink {
                     List<Chunk> chunks, Work<List<Value>> read, Consumer<List<Value>> loaded, Runnable failed) {
                 start(
                         readers,
-                        () -> withheld.test(chunks.stream().map(Chunk::hash).distinct().toList())
+                        () -> withheld.test(chunks.stream()
+                                        .map(Chunk::hash)
+                                        .distinct()
+                                        .toList())
                                 ? Optional.<List<Value>>empty()
                                 : Optional.of(read.run()),
-                        items -> items.ifPresentOrElse(loaded, () -> AFTER_A_PAUSE.execute(() -> inputs.execute(failed))),
+                        items -> items.ifPresentOrElse(
+                                loaded, () -> AFTER_A_PAUSE.execute(() -> inputs.execute(failed))),
                         failed);
             }
 

@@ -49,7 +49,8 @@ final class CopyReporter {
         boolean gathering = copy.repair().isGathering();
         boolean hollow = copy.group().isHollow();
         HashCode unoffered = gathering || hollow ? copy.repair().unoffered() : null;
-        Wait stop = hollow && unoffered != null && status.leader() == null ? unfillable(unoffered) : stop(status, stopped);
+        Wait stop =
+                hollow && unoffered != null && status.leader() == null ? unfillable(unoffered) : stop(status, stopped);
         String waitingFor = stop == null ? waitingFor(status, serving, checking, unoffered) : stop.words();
         return new CopyReport(
                 shard,

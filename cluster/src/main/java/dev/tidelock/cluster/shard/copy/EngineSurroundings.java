@@ -37,7 +37,12 @@ record EngineSurroundings(Copy copy, EngineTerms terms, HeapShare heap, CopyCont
 
     @Override
     public ChunkIo chunks(Executor inputs) {
-        return copy.chunks().forEngine(inputs, heap::headBytes, heap::chunkGrowth, hashes -> context.transfers().isAwaitedByStandIn(copy, hashes));
+        return copy.chunks()
+                .forEngine(
+                        inputs,
+                        heap::headBytes,
+                        heap::chunkGrowth,
+                        hashes -> context.transfers().isAwaitedByStandIn(copy, hashes));
     }
 
     @Override
