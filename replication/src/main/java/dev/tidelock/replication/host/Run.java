@@ -279,8 +279,13 @@ final class Run implements Host {
     }
 
     @Override
-    public Optional<Runnable> earlyInstall(long index) {
-        return snapshots.earlyInstall(index, filling::begin);
+    public Optional<Runnable> earlyInstall(boolean onlyIfSafe) {
+        return snapshots.fetch.earlyInstall(onlyIfSafe, filling::begin);
+    }
+
+    @Override
+    public void dropDraftBefore(long index) {
+        snapshots.fetch.dropDraftBefore(index);
     }
 
     @Override

@@ -44,6 +44,9 @@ final class SnapshotFetch {
         /** Set once all that it waits for is chunks. */
         volatile @Nullable Checkpoint arrived;
 
+        /** Whether a majority of the other copies has each chunk that it still waits for. */
+        volatile boolean safe;
+
         // These belong to the writer.
         SnapshotStore.@Nullable Draft draft;
 
@@ -148,7 +151,7 @@ final class SnapshotFetch {
             // Chunks that the group is done with must not keep out their successors, which a majority has.
             run.storage.chunks().sweep(listed, run.storage.chunks().mark());
         }
-        CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing, checkpoint.index());
+        CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing, checkpoint.index(), () -> running.safe = true);
         running.gathering = gathering;
         running.arrived = checkpoint;
         var _ = gathering.whenComplete((gathered, failure) -> run.offLoop(writer, () -> {
@@ -161,18 +164,22 @@ final class SnapshotFetch {
         }));
     }
 
+    void dropDraftBefore(long index) {
+        Checkpoint arrived = transfer == null ? null : transfer.arrived;
+        if (arrived != null && arrived.index() < index) {
+            abandon();
+        }
+    }
+
     /**
      * See {@link dev.tidelock.replication.raft.Host#earlyInstall}.
      *
      * @param then runs on the loop after the attempt
      */
-    Optional<Runnable> earlyInstall(long index, Runnable then) {
+    Optional<Runnable> earlyInstall(boolean onlyIfSafe, Runnable then) {
         Transfer running = transfer;
         Checkpoint checkpoint = running == null ? null : running.arrived;
-        if (running == null || checkpoint == null) {
-            return Optional.empty();
-        } else if (checkpoint.index() < index) {
-            abandon();
+        if (running == null || checkpoint == null || (onlyIfSafe && !running.safe)) {
             return Optional.empty();
         }
         return Optional.of(() -> run.offLoop(writer, () -> {

@@ -11,7 +11,6 @@ import dev.tidelock.replication.storage.SnapshotFile;
 import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -27,10 +26,11 @@ final class Snapshots {
     private static final int SOONER_IF_SHORT = 4;
     private static final int SOONER_IF_CRAMPED = 8;
 
+    final SnapshotFetch fetch;
+
     private final Run run;
     private final SnapshotStore store;
     private final Executor writer;
-    private final SnapshotFetch fetch;
     private final SnapshotService service;
 
     /** Differs between copies, so that they do not all write a snapshot at the same moment. */
@@ -167,10 +167,6 @@ final class Snapshots {
         if (!taking) {
             fetch.pursue(leader);
         }
-    }
-
-    Optional<Runnable> earlyInstall(long index, Runnable then) {
-        return fetch.earlyInstall(index, then);
     }
 
     void receive(String from, Message.Transfer message) {

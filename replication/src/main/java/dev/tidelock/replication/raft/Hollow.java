@@ -3,11 +3,13 @@ package dev.tidelock.replication.raft;
 import dev.tidelock.replication.raft.Message.Offer;
 
 /**
- * Lets an empty copy on which a majority depends take its leader's snapshot before the chunks that it lists, and so acknowledge
- * records while it fetches them. Until it has them it is <i>hollow</i>, also after a restart: it neither votes nor leads, and
- * counts as a bad disk.
+ * Lets a copy on which a majority depends take its leader's snapshot before the chunks that it lists, and so acknowledge records
+ * while it fetches them. Until it has them it is <i>hollow</i>, also after a restart: it neither votes nor leads, and counts as a
+ * bad disk.
  *
- * <p>A copy that has a log must not do that. Its log may be the second place of items that it would get back only as chunks.
+ * <p>Its log may be the second place of items that it would get back only as chunks, and another copy may have those only in a log
+ * that nobody would be elected to apply. So a majority of the others must have saved each chunk that it lacks. An empty copy needs
+ * no such proof, since it is the one bad disk.
  */
 public final class Hollow {
     private final Raft raft;
@@ -31,8 +33,11 @@ public final class Hollow {
     /** For a snapshot that the log does not lead up to. */
     void consider(Offer offer) {
         awaited = offer.awaited();
-        if (awaited && !lacksChunks && raft.log.last().equals(Position.EMPTY) && raft.host.hasNoEarlierRelease()) {
-            raft.host.earlyInstall(offer.snapshot().index()).ifPresent(install -> {
+        boolean empty = raft.log.last().equals(Position.EMPTY);
+        // No log follows a draft before the base. The latest is followed by the least, but may lack the proof.
+        raft.host.dropDraftBefore(awaited && empty ? offer.snapshot().index() : offer.baseIndex());
+        if (awaited && !lacksChunks && raft.host.hasNoEarlierRelease()) {
+            raft.host.earlyInstall(!empty).ifPresent(install -> {
                 lacksChunks = true;
                 raft.writes.issue(new Write.Hollow(true));
                 raft.writes.afterSaved(install);

@@ -26,10 +26,15 @@ public interface Host {
     void fetchSnapshot(String leader);
 
     /**
-     * If a snapshot through that index has arrived, and waits only for its chunks: what installs it without them. The host must
-     * then get them, and call {@link Hollow#fill}. An earlier snapshot is given up, since the leader may have no log to follow it.
+     * If a snapshot has arrived, and waits only for its chunks: what installs it without them. The host must then get them, and call
+     * {@link Hollow#fill}.
+     *
+     * @param onlyIfSafe whether a majority of the other copies must be known to have each chunk that is missing
      */
-    Optional<Runnable> earlyInstall(long index);
+    Optional<Runnable> earlyInstall(boolean onlyIfSafe);
+
+    /** Gives up a snapshot that waits for its chunks, if it ends before that index. */
+    void dropDraftBefore(long index);
 
     /** This copy is of another history than its group. The run must end, its files be kept apart, and the next start empty. */
     void setAside(String reason);

@@ -34,9 +34,10 @@ public sealed interface Message {
     /**
      * The follower needs entries that the leader has only in its snapshot, which ends there.
      *
+     * @param baseIndex the leader has the entries after this one
      * @param awaited whether the leader can commit nothing without followers that need it
      */
-    record Offer(long term, Position snapshot, History history, boolean awaited) implements InTerm {}
+    record Offer(long term, Position snapshot, History history, long baseIndex, boolean awaited) implements InTerm {}
 
     /** The leader has stopped leading. If it names a successor, that one has its whole log and campaigns at once. */
     record Resign(long term, String successor) implements InTerm {}

@@ -155,7 +155,7 @@ final class Progress {
 
     private void probe() {
         if (nextIndex <= log.baseIndex()) {
-            host.send(server, new Message.Offer(term, log.snapshot(), history.get(), awaited.getAsBoolean()));
+            host.send(server, new Message.Offer(term, log.snapshot(), history.get(), log.baseIndex(), awaited.getAsBoolean()));
         } else {
             send(List.of());
         }

@@ -173,9 +173,12 @@ final class Actor implements Host {
     }
 
     @Override
-    public Optional<Runnable> earlyInstall(long index) {
+    public Optional<Runnable> earlyInstall(boolean onlyIfSafe) {
         return Optional.empty();
     }
+
+    @Override
+    public void dropDraftBefore(long index) {}
 
     @Override
     public List<String> witnesses(String partner, String third) {

@@ -162,8 +162,12 @@ final class Copy implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
         world.moment("chunks are gathered", server);
+        if (world.chance(0.4)) {
+            referee.noteSafeWithout(server);
+            onSafe.run();
+        }
         return backlog.gather(missing);
     }
 

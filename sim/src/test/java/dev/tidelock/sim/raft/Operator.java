@@ -101,7 +101,7 @@ final class Operator {
                 world.note("copy is destroyed", server + " " + group);
                 server.drive.withoutFaults(() -> server.replicas().destroyGroup(group));
                 disks.noteDestroyed(server);
-                referee.noteDestroyed(server);
+                referee.noteSafeWithout(server);
             }
             tend(server);
         });

@@ -81,7 +81,8 @@ final class Referee {
         return reliedOn.contains(server);
     }
 
-    void noteDestroyed(Server server) {
+    /** The others have all that the server's copy is gathering, or that copy is gone. */
+    void noteSafeWithout(Server server) {
         reliedOn.remove(server);
     }
 

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -36,6 +37,7 @@ public final class ChunkRepair {
     private static final Duration STARTING_ROUND_EVERY = Duration.ofMillis(25);
     private static final Duration ROUND_EVERY = Duration.ofSeconds(1);
     private static final int BATCH = 256;
+    private static final int FIRST_BATCH = 8;
 
     /**
      * What a round found.
@@ -122,12 +124,12 @@ public final class ChunkRepair {
     }
 
     /** See {@link dev.tidelock.replication.StateMachine#gather}. */
-    public CompletableFuture<Boolean> gather(List<HashCode> wanted, long index) {
+    public CompletableFuture<Boolean> gather(List<HashCode> wanted, long index, Runnable onSafe) {
         gatheringIndex = index;
         var result = new CompletableFuture<Boolean>();
         Threads.startVirtual("chunk-gather-" + copy.shard(), () -> {
             try {
-                gather(wanted, result);
+                gather(wanted, result, onSafe);
             } finally {
                 gatherings.remove(Thread.currentThread());
                 result.complete(false);
@@ -136,11 +138,23 @@ public final class ChunkRepair {
         return result;
     }
 
-    private void gather(List<HashCode> wanted, CompletableFuture<Boolean> result) {
+    /** Those that are on too few other copies come first, as soon as it knows which they are. */
+    private void gather(List<HashCode> wanted, CompletableFuture<Boolean> result, Runnable onSafe) {
         Set<HashCode> left = new LinkedHashSet<>(wanted);
+        var scarcity = CompletableFuture.supplyAsync(() -> transfers.scarce(copy.shard(), wanted), Threads.VIRTUAL);
         while (!left.isEmpty() && !result.isDone()) {
             gatherings.put(Thread.currentThread(), left.size());
-            if (!left.removeAll(settle(left.stream().limit(BATCH).toList()))) {
+            Set<HashCode> next = left;
+            if (scarcity.state() == Future.State.SUCCESS) {
+                Set<HashCode> scarce = scarcity.resultNow();
+                scarce.retainAll(left);
+                if (scarce.isEmpty()) {
+                    onSafe.run();
+                } else {
+                    next = scarce;
+                }
+            }
+            if (!left.removeAll(settle(next.stream().limit(scarcity.isDone() ? BATCH : FIRST_BATCH).toList()))) {
                 Waiting.sleep(ROUND_EVERY);
                 return;
             }

@@ -8,6 +8,7 @@ import dev.tidelock.replication.Chunks;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -81,6 +82,17 @@ final class ChunkService {
             files.sync();
             return answer;
         }));
+    }
+
+    /** Those that the shard's copy does not list, and so may delete, or has not saved. */
+    Listing unkept(Listing asked) {
+        Set<HashCode> listed = copies.require(asked.shard()).machine().chunks();
+        Set<HashCode> unsaved = Set.copyOf(missing(asked).hashes());
+        return Listing.of(
+                asked.shard(),
+                asked.hashes().stream()
+                        .filter(hash -> !listed.contains(hash) || unsaved.contains(hash))
+                        .toList());
     }
 
     /** See {@link ChunkRepair#absent}. */

@@ -27,7 +27,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +60,7 @@ public final class ChunkTransfers implements AutoCloseable {
     private static final Method<Integer, Boolean> BEHIND = new Method<>("behind", Integer.class, Boolean.class);
 
     private static final Method<Listing, Listing> ABSENT = new Method<>("absent", Listing.class, Listing.class);
+    private static final Method<Listing, Listing> UNKEPT = new Method<>("unkept", Listing.class, Listing.class);
 
     private final String self;
     private final Calls calls;
@@ -78,6 +82,7 @@ public final class ChunkTransfers implements AutoCloseable {
         stores = calls.serve("store", (_, request) -> service.store(request));
         calls.serve(BEHIND, shard -> copies.require(shard).repair().isBehind());
         calls.serve(MISSING, service::missing);
+        calls.serve(UNKEPT, service::unkept);
         calls.serve(ABSENT, service::absent);
     }
 
@@ -135,11 +140,27 @@ public final class ChunkTransfers implements AutoCloseable {
             return List.of();
         }
         List<String> members = copy.group().status().members();
-        Map<String, List<HashCode>> answers = calls.answers(members, server -> missing(server, shard, listed));
+        return List.copyOf(tooRare(listed, members, members.size(), server -> missing(server, shard, listed)));
+    }
+
+    /** Those of these that no majority of the shard's copies is known to list and to have saved, without this server's. */
+    Set<HashCode> scarce(int shard, List<HashCode> hashes) {
+        Shard row = view.get().shards().get(shard);
+        if (row == null || row.moving()) {
+            return new LinkedHashSet<>(hashes);
+        }
+        List<String> others =
+                row.copies().stream().filter(server -> !server.equals(self)).toList();
+        return tooRare(hashes, others, row.copies().size(), server -> select(server, UNKEPT, shard, hashes));
+    }
+
+    private Set<HashCode> tooRare(
+            Collection<HashCode> hashes, List<String> asked, int copies, Function<String, List<HashCode>> missingAt) {
+        Map<String, List<HashCode>> answers = calls.answers(asked, missingAt);
         Multiset<HashCode> missed = HashMultiset.create(Iterables.concat(answers.values()));
-        return listed.stream()
-                .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
-                .toList();
+        return hashes.stream()
+                .filter(hash -> answers.size() - missed.count(hash) <= copies / 2)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** On a leader: whether commits rest on a hollow copy that has yet to save one of these. */

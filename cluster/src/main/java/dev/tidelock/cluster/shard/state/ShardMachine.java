@@ -271,8 +271,8 @@ public final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
-        return chunks.gather(missing, index);
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
+        return chunks.gather(missing, index, onSafe);
     }
 
     /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */

@@ -86,6 +86,14 @@ final class Audit {
     /** With so many bulky items that some go to chunks. */
     void fillBacklog() {
         deployFreely();
+        putMany();
+    }
+
+    void putOne() {
+        var _ = complete(new Client(stage, tenant, Ledger.IN));
+    }
+
+    void putMany() {
         var writer = new Client(stage, tenant, Ledger.IN);
         for (int count = 0; count < BACKLOG_ITEMS; count++) {
             var _ = complete(writer);

@@ -70,6 +70,10 @@ public final class Story {
         if (disaster == null && world.mix.faulty) {
             ordeal(stage);
         }
+        if (disaster == null && world.mix.faulty && world.mix.bulky) {
+            new Rebuild(stage).run();
+            var _ = new Healing(stage).run();
+        }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
         stage.families.forEach(family -> verdicts.addAll(new FamilyAudit(stage, family).afterStorm()));
         if (disaster == null && world.mix.bulky) {

@@ -1,0 +1,92 @@
+package dev.tidelock.sim.servers.operator;
+
+import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
+
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.sim.servers.judge.Ledger;
+import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.World;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A copy returns to a backlog, with its disk or with none, and the other follower dies as it begins to fetch that. If it then becomes
+ * hollow, the shard must commit again. If it had its disk, the leader then loses its own, and the audit must still find every item.
+ */
+final class Rebuild {
+    private static final long PATIENCE_NANOS = 10_000 * MILLISECOND;
+
+    private final Stage stage;
+    private final World world;
+    private final Tenant tenant;
+
+    Rebuild(Stage stage) {
+        this.stage = stage;
+        world = stage.world;
+        tenant = stage.anyTenant();
+    }
+
+    void run() {
+        var audit = new Audit(stage, tenant);
+        audit.deployIfStopped();
+        audit.deployFreely();
+        Status.FragmentStatus queue = queue().orElseThrow();
+        List<Machine> followers = queue.copies().stream()
+                .filter(id -> !id.equals(queue.server()))
+                .flatMap(id -> stage.cluster.named(id).stream())
+                .toList();
+        if (followers.size() != 2) {
+            return;
+        }
+        Machine returning = followers.getFirst();
+        Path folder = Machine.folderOf(queue.shard());
+        boolean emptied = world.chance(0.5);
+        returning.kill();
+        audit.putMany();
+        if (emptied) {
+            returning.putBack(Machine.DATA, Map.of());
+        }
+        int before = chunks(returning, folder);
+        returning.start();
+        if (!await(() -> chunks(returning, folder) > before + 1)) {
+            return;
+        }
+        followers.getLast().kill();
+        if (await(() -> returning.names(folder).contains(folder.resolve("hollow")))) {
+            world.note(emptied ? "emptied copy is hollow" : "lagging copy is hollow", returning);
+            if (emptied || world.chance(0.3)) {
+                audit.putOne();
+            } else {
+                world.rest(300);
+                stage.cluster.named(String.valueOf(queue.server())).ifPresent(leader -> {
+                    leader.losePower();
+                    leader.putBack(Machine.DATA, Map.of());
+                });
+            }
+        }
+    }
+
+    private Optional<Status.FragmentStatus> queue() {
+        return new Healing(stage).run().connectors().stream()
+                .filter(connector -> connector.name().equals(tenant.name))
+                .flatMap(connector -> connector.fragments().stream())
+                .filter(fragment -> fragment.nodes().contains(Ledger.OUT))
+                .findFirst();
+    }
+
+    private static int chunks(Machine machine, Path folder) {
+        return machine.names(folder.resolve("data/chunks")).size();
+    }
+
+    private boolean await(BooleanSupplier condition) {
+        for (long end = world.clock.nanos() + PATIENCE_NANOS; !condition.getAsBoolean(); world.sleep(2 * MILLISECOND)) {
+            if (world.clock.nanos() > end) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
