@@ -26,7 +26,7 @@ Only this option was built. The others were judged by reasoning.
 
 ## The cost
 
-With one copy down and another catching up, a shard commits nothing until that one has the backlog, at up to 128 MiB/s. A copy cannot catch up with a backlog that grows faster than it fetches.
+With one copy down and another catching up, a shard commits nothing until that one has the backlog, at up to 128 MiB/s. ([Hollow copies](hollow-copies.md) have since ended that wait in most cases.) A copy cannot catch up with a backlog that grows faster than it fetches.
 If the leader's file is damaged too, the shard waits for the absent copy, which may have the only one, or for `recover`.
 
 The simulator shares one set of chunks among all copies, so it does not check the rule. It checks that the scan finds exactly the chunks of every snapshot.
