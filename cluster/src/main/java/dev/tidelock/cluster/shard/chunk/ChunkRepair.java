@@ -141,7 +141,16 @@ public final class ChunkRepair {
     /** Those that are on too few other copies come first, as soon as it knows which they are. */
     private void gather(List<HashCode> wanted, CompletableFuture<Boolean> result, Runnable onSafe) {
         Set<HashCode> left = new LinkedHashSet<>(wanted);
-        var scarcity = CompletableFuture.supplyAsync(() -> transfers.scarce(copy.shard(), wanted), Threads.VIRTUAL);
+        var scarcity = CompletableFuture.supplyAsync(
+                () -> {
+                    Set<HashCode> scarce = transfers.scarce(copy.shard(), wanted);
+                    if (scarce.isEmpty()) {
+                        // The batch under way may hang on the very server that has failed.
+                        onSafe.run();
+                    }
+                    return scarce;
+                },
+                Threads.VIRTUAL);
         while (!left.isEmpty() && !result.isDone()) {
             gatherings.put(Thread.currentThread(), left.size());
             Set<HashCode> next = left;

@@ -25,7 +25,7 @@ public final class Leftovers {
                             .parts()
                             .forEach(part -> found.add(machine + " has " + part));
                 }
-                machine.names(Machine.folderOf(shard).resolve("chunks"))
+                machine.names(Machine.folderOf(shard).resolve("data/chunks"))
                         .forEach(chunk -> found.add(machine + " has the chunk " + chunk));
             }
         }

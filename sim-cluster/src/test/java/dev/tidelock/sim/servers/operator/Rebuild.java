@@ -3,6 +3,7 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
@@ -49,18 +50,15 @@ final class Rebuild {
         if (emptied) {
             returning.putBack(Machine.DATA, Map.of());
         }
-        int before = chunks(returning, folder);
         returning.start();
-        if (!await(() -> chunks(returning, folder) > before + 1)) {
-            return;
-        }
-        followers.getLast().kill();
-        if (await(() -> returning.names(folder).contains(folder.resolve("hollow")))) {
+        boolean hollow = holdUpFetch(returning, folder, followers.getLast()::kill);
+        returning.disk.heal();
+        if (hollow) {
             world.note(emptied ? "emptied copy is hollow" : "lagging copy is hollow", returning);
             if (emptied || world.chance(0.3)) {
                 audit.putOne();
             } else {
-                world.rest(300);
+                world.rest(1500);
                 stage.cluster.named(String.valueOf(queue.server())).ifPresent(leader -> {
                     leader.losePower();
                     leader.putBack(Machine.DATA, Map.of());
@@ -77,8 +75,21 @@ final class Rebuild {
                 .findFirst();
     }
 
-    private static int chunks(Machine machine, Path folder) {
-        return machine.names(folder.resolve("data/chunks")).size();
+    /** So few chunks would come in a moment, so the copy cannot write any until it is hollow. Returns whether it is. */
+    private boolean holdUpFetch(Machine fetching, Path folder, Runnable meanwhile) {
+        boolean[] begun = {false};
+        fetching.disk.inject(call -> {
+            boolean fails = call.operation() == FakeDisk.Operation.WRITE
+                    && call.path().startsWith(folder.resolve("data/chunks"));
+            begun[0] |= fails;
+            return fails ? FakeDisk.Fault.ERROR : FakeDisk.Fault.NONE;
+        });
+        if (!await(() -> begun[0])) {
+            return false;
+        }
+        world.rest(500);
+        meanwhile.run();
+        return await(() -> fetching.names(folder).contains(folder.resolve("hollow")));
     }
 
     private boolean await(BooleanSupplier condition) {
