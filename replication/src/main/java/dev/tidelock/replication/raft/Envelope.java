@@ -56,7 +56,8 @@ public record Envelope(String groupId, Message message) {
                         .numbers(m.term())
                         .position(m.snapshot())
                         .history(m.history())
-                        .numbers(m.baseIndex()).addedFlag(m.awaited());
+                        .numbers(m.baseIndex())
+                        .addedFlag(m.awaited());
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
@@ -97,7 +98,8 @@ public record Envelope(String groupId, Message message) {
             case 'a' -> reader.append();
             case 's' -> new Saved(in.readLong(), in.readLong(), reader.added() != 0);
             case 'm' -> new Mismatch(in.readLong(), in.readLong(), reader.position());
-            case 'o' -> new Offer(in.readLong(), reader.position(), reader.history(), reader.added(), reader.added() != 0);
+            case 'o' ->
+                new Offer(in.readLong(), reader.position(), reader.history(), reader.added(), reader.added() != 0);
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean(), reader.added(), reader.addedTexts());

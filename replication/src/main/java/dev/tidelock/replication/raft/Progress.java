@@ -155,7 +155,9 @@ final class Progress {
 
     private void probe() {
         if (nextIndex <= log.baseIndex()) {
-            host.send(server, new Message.Offer(term, log.snapshot(), history.get(), log.baseIndex(), awaited.getAsBoolean()));
+            host.send(
+                    server,
+                    new Message.Offer(term, log.snapshot(), history.get(), log.baseIndex(), awaited.getAsBoolean()));
         } else {
             send(List.of());
         }

@@ -163,7 +163,8 @@ public final class ChunkRepair {
                     next = scarce;
                 }
             }
-            if (!left.removeAll(settle(next.stream().limit(scarcity.isDone() ? BATCH : FIRST_BATCH).toList()))) {
+            if (!left.removeAll(settle(
+                    next.stream().limit(scarcity.isDone() ? BATCH : FIRST_BATCH).toList()))) {
                 Waiting.sleep(ROUND_EVERY);
                 return;
             }

@@ -155,8 +155,8 @@ final class Healing {
         }
         for (Tenant tenant : stage.tenants) {
             tenant.damaged |= answer.reply()
-                            .filter(reply -> reply.connectors().contains(tenant.name))
-                            .isPresent();
+                    .filter(reply -> reply.connectors().contains(tenant.name))
+                    .isPresent();
         }
         for (Family family : stage.families) {
             family.damaged |= answer.isUnknown()

@@ -68,11 +68,12 @@ final class Rebuild {
     }
 
     private Optional<Status.FragmentStatus> queue() {
-        return new Healing(stage).run().connectors().stream()
-                .filter(connector -> connector.name().equals(tenant.name))
-                .flatMap(connector -> connector.fragments().stream())
-                .filter(fragment -> fragment.nodes().contains(Ledger.OUT))
-                .findFirst();
+        return new Healing(stage)
+                .run().connectors().stream()
+                        .filter(connector -> connector.name().equals(tenant.name))
+                        .flatMap(connector -> connector.fragments().stream())
+                        .filter(fragment -> fragment.nodes().contains(Ledger.OUT))
+                        .findFirst();
     }
 
     /** So few chunks would come in a moment, so the copy cannot write any until it is hollow. Returns whether it is. */
