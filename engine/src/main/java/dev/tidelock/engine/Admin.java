@@ -117,6 +117,9 @@ public interface Admin {
     Session openClosed(
             long deployment, String port, Operation operation, String client, Opening opening, Caller caller);
 
+    /** A library takes ahead under such a name, so its program may never have seen them. */
+    void uncollected(long deployment, Consumer<List<Uncollected>> saved);
+
     /** Begins a generation that nobody holds for each client of a frozen part, as a resume would. */
     void endGenerations(long deployment, Runnable saved);
 

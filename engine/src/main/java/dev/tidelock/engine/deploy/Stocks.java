@@ -1,5 +1,6 @@
 package dev.tidelock.engine.deploy;
 
+import dev.tidelock.engine.Uncollected;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -296,5 +297,17 @@ public final class Stocks {
         List<Effect> effects = new ArrayList<>();
         RecordReader.readInto(end, orphan.state(), effects::add);
         return effects;
+    }
+
+    public static List<Uncollected> uncollected(PartStore part) {
+        List<Uncollected> found = new ArrayList<>();
+        for (EndStore stored : part.ends()) {
+            for (Ledger ledger : stored.end().kind() == End.Kind.TAKE ? stored.ledgers() : List.<Ledger>of()) {
+                if (ledger.keptItems() > 0 && stored.generations().wasResumed(ledger.lane())) {
+                    found.add(new Uncollected(stored.end().name(), ledger.client(), ledger.keptItems()));
+                }
+            }
+        }
+        return found;
     }
 }

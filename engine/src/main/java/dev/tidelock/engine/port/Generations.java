@@ -153,7 +153,7 @@ final class Generations {
 
     /** Begins a generation that no session has. A worker's name stays one that is erased once it is gone. */
     void replace(ClientLane lane) {
-        begin(lane, isEphemeral(lane) ? -(unique() | 1) : unique(), 0);
+        begin(lane, isEphemeral(lane) ? -(unique() | 1) : unique(), stored.wasResumed(lane.id) ? 1 : 0);
     }
 
     /** The lane is about to go. */

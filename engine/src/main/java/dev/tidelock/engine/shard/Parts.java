@@ -1,5 +1,6 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.engine.Uncollected;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -505,6 +506,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             long deployment, String port, Operation operation, String client, Opening opening, Caller caller) {
         AssembledPart part = parts.get(deployment);
         return new ClosedSession(context, part == null ? null : part.store, port, operation, client, opening, caller);
+    }
+
+    @Override
+    public void uncollected(long deployment, Consumer<List<Uncollected>> saved) {
+        AssembledPart part = parts.get(deployment);
+        List<Uncollected> found = part == null ? List.of() : Stocks.uncollected(part.store);
+        context.afterCommit(() -> saved.accept(found));
     }
 
     @Override

@@ -361,7 +361,7 @@ public final class Ledger {
         requireNonNull(saved).remove(withdraw.firstSeq(), withdraw.lastSeq());
     }
 
-    long keptItems() {
+    public long keptItems() {
         long items = describeSealed().stream()
                 .mapToLong(run -> run.outcomes().itemsFrom(run.skip()))
                 .sum();

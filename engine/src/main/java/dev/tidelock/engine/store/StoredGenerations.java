@@ -34,6 +34,11 @@ public final class StoredGenerations {
         return known == null ? Opening.FIRST_GENERATION : known.generation();
     }
 
+    /** A new partitioning also begins generations above the first, but pins only those names that were resumed before. */
+    public boolean wasResumed(int lane) {
+        return of(lane) > Opening.FIRST_GENERATION && pins(lane) > 0;
+    }
+
     public long pins(int lane) {
         Effect.Generation known = byLane.get(lane);
         return known == null ? 0 : known.pins();

@@ -1,5 +1,9 @@
 package dev.tidelock.cluster.control.deploy;
 
+import java.util.stream.Collectors;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -237,6 +241,11 @@ public final class PartitionDeploys {
                 return Optional.empty();
             }
             Recipe recipe = recipe();
+            Set<String> staying = Set.copyOf(targets);
+            Set<String> outputs = request.connector().ports().stream()
+                    .filter(port -> port.operation() == Operation.TAKE)
+                    .map(Connector.Port::name)
+                    .collect(Collectors.toSet());
             var plan = new JointStop.Plan() {
                 @Override
                 public void require(Deployment row, List<Found> stocks) {
@@ -245,13 +254,15 @@ public final class PartitionDeploys {
                             row.layout(),
                             stocks,
                             "the partitions and their key change only while none holds an item, so take or purge them first");
+                    if (stocks.stream().anyMatch(found -> found.stock().items() > 0 && found.stock().kind() == End.Kind.TAKE)) {
+                        rollouts.requireCollected(row.name(), row.layout(), port -> !staying.contains(row.name()) || !outputs.contains(port));
+                    }
                 }
 
                 @Override
                 public void decide(Edit edit, List<Deployment> closed) {
                     Map<String, Deployment> byName = Maps.uniqueIndex(closed, Deployment::name);
                     install(edit, recipe, targets, byName);
-                    Set<String> staying = Set.copyOf(targets);
                     closed.stream().filter(row -> !staying.contains(row.name())).forEach(edit::put);
                     attempt.noteWork(edit, difference);
                 }

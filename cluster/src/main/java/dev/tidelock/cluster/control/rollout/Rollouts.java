@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.control.rollout;
 
+import dev.tidelock.cluster.control.carry.Difference;
+import java.util.function.Predicate;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Changing;
@@ -162,6 +164,25 @@ public final class Rollouts {
             if (e.kind() != ClusterException.Kind.REFUSED) {
                 throw e;
             }
+        }
+    }
+
+    /** Throws if a reader's items would be left at a port that goes, where it would not look for them again. */
+    public void requireCollected(String name, Layout layout, Predicate<String> goes) {
+        List<String> left;
+        try {
+            left = calls.all(layout.portShards(), shard -> leaders.call(shard, Exports.UNCOLLECTED, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
+                    .stream()
+                    .flatMap(readers -> readers.all().stream())
+                    .filter(reader -> goes.test(reader.port()))
+                    .map(reader -> reader.client() + " has not said done for " + Difference.items(reader.items()) + " at " + name + "/" + reader.port())
+                    .toList();
+        } catch (ClusterException e) {
+            throw Waiting.stopping() ? e : Refusals.cannotStop(name, e);
+        }
+        if (!left.isEmpty()) {
+            throw Refusals.of(
+                    name + " has undelivered items at ports that would go", left, "let those readers finish, or `collect` their items");
         }
     }
 

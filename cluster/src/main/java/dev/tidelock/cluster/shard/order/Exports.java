@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard.order;
 
+import dev.tidelock.engine.Uncollected;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -44,9 +45,13 @@ public final class Exports {
     /** The record is null if this server did not hand out the piece before. */
     public record Piece(@Nullable ByteString record, long ticket, boolean more) {}
 
+    /** See {@link dev.tidelock.engine.Admin#uncollected}. */
+    public record Readers(List<Uncollected> all) {}
+
     public static final Method<Queries.PartOf, Stocks> COUNT =
             new Method<>("count", Queries.PartOf.class, Stocks.class);
     public static final Method<Queries.PartOf, Space> SPACE = new Method<>("space", Queries.PartOf.class, Space.class);
+    public static final Method<Queries.PartOf, Readers> UNCOLLECTED = new Method<>("uncollected", Queries.PartOf.class, Readers.class);
     public static final Method<Fetch, Piece> FETCH = new Method<>("export", Fetch.class, Piece.class);
 
     private static final Piece LOST = new Piece(null, 0, false);
@@ -88,6 +93,10 @@ public final class Exports {
                 COUNT,
                 part -> new Stocks(Waiting.result(copies.requireHost(part.shard())
                         .<List<Stock>>ask((engine, done) -> engine.admin().count(part.deployment(), done::complete)))));
+        calls.serve(
+                UNCOLLECTED,
+                part -> new Readers(Waiting.result(copies.requireHost(part.shard())
+                        .<List<Uncollected>>ask((engine, done) -> engine.admin().uncollected(part.deployment(), done::complete)))));
         calls.serve(
                 SPACE,
                 part -> Waiting.result(copies.requireHost(part.shard())

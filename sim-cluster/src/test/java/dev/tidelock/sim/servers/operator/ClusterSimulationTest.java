@@ -35,6 +35,7 @@ class ClusterSimulationTest {
                         "disk is replaced",
                         "disk is replaced in an ordeal",
                         "generation has ended",
+                        "job is done in a partition",
                         "partitions are divided anew",
                         "put is sent to its partition",
                         "put lacks its key",

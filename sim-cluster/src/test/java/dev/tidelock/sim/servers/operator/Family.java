@@ -11,6 +11,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Settings;
+import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.judge.CallOrder;
 import dev.tidelock.sim.servers.judge.Division;
 import dev.tidelock.sim.servers.judge.Ledger;
@@ -45,6 +46,11 @@ final class Family {
     /** What all calls together were told that they had dropped. */
     final List<Ledger.Drop> drops = new ArrayList<>();
 
+    /** Whether the connector has keyed buffers, beside its queue. */
+    final boolean hasKeyedBuffers;
+
+    final KeyedLedger keyed = new KeyedLedger();
+
     Division lastAsked;
     boolean damaged;
 
@@ -56,7 +62,8 @@ final class Family {
     private final List<Lifetime> lifetimes = new ArrayList<>();
     private int rests;
 
-    Family(Stage stage) {
+    Family(Stage stage, boolean hasKeyedBuffers) {
+        this.hasKeyedBuffers = hasKeyedBuffers;
         this.stage = stage;
         world = stage.world;
         shapes = List.of(Shape.FREE, Shape.draw(world, 1), Shape.draw(world, 2));
@@ -89,19 +96,39 @@ final class Family {
     }
 
     void startClients() {
-        var writer = new RoutingClient(stage, this);
-        var reader = new RoutingClient(stage, this);
-        clients.addAll(List.of(writer, reader));
+        if (hasKeyedBuffers) {
+            new KeyedServices(stage, this).start();
+        }
+        RoutingClient writer = newClient();
+        RoutingClient reader = newClient();
         writer.start(world.pick(List.of(100, 400)), () -> {
-            if (rests == 0) {
+            if (!writersRest()) {
                 var _ = writer.put(world.chance(0.07) ? Ledger.BAD : Ledger.IN, Duration.ofNanos(world.span(1000)));
             }
         });
         reader.start(
                 world.pick(List.of(50, 200, 1000)),
                 () -> reader.take(
-                        world.pick(world.chance(0.8) ? lastAsked.indexes() : Division.allIndexes()),
+likelyIndex(), Ledger.OUT,
                         Duration.ofNanos(world.span(200))));
+    }
+
+    /** One that the storm's end stops. */
+    RoutingClient newClient() {
+        clients.add(new RoutingClient(stage, this));
+        return clients.getLast();
+    }
+
+    int likelyIndex() {
+        return world.pick(world.chance(0.8) ? lastAsked.indexes() : Division.allIndexes());
+    }
+
+    boolean writersRest() {
+        return rests > 0;
+    }
+
+    private Deploy request(Shape shape, String name, boolean confirm) {
+        return hasKeyedBuffers ? shape.requestWithKeyedBuffers(name, confirm) : shape.request(name, confirm, true);
     }
 
     void whileWriterRests(Runnable work) {
@@ -111,9 +138,10 @@ final class Family {
     }
 
     Answer<Deploy.Reply> deploy(Division division, Shape shape, boolean confirm) {
-        Deploy request = shape.request(NAME, confirm, true)
+        boolean independent = hasKeyedBuffers && !"k".equals(division.key());
+        Deploy request = request(shape, NAME, confirm)
                 .withPartitions(
-                        division.count() == 0 ? null : new Deploy.Partitions(division.count(), division.key(), false));
+                        division.count() == 0 ? null : new Deploy.Partitions(division.count(), division.key(), independent));
         String words = "deploy " + NAME + " " + division + " " + shape + (confirm ? "" : " unconfirmed");
         Answer<Deploy.Reply> answer = stage.desk.ask(words, admin -> admin.deploy(request));
         changes.add(answer.span());
@@ -167,7 +195,7 @@ final class Family {
     void changeOne(int index, Shape shape) {
         String words = "deploy " + nameOf(index) + " " + shape;
         Answer<Deploy.Reply> answer =
-                stage.desk.ask(words, admin -> admin.deploy(shape.request(nameOf(index), true, true)));
+                stage.desk.ask(words, admin -> admin.deploy(request(shape, nameOf(index), true).withPartitions(hasKeyedBuffers ? new Deploy.Partitions(null, null, true) : null)));
         changes.add(answer.span());
         model.add(words + ": " + brief(answer), answer.span(), state -> {
             boolean exists = state.runs() && index < state.division().count();
@@ -194,6 +222,11 @@ final class Family {
         boolean mayBeHalfDone = force && index == Division.WHOLE && world.mix.faulty && !answer.isNotFound();
         if (force && (mayBeHalfDone || !answer.isRefused())) {
             noteDrop(answer, Set.of(Ledger.IN, Ledger.BAD), Undeploy.Reply::dropped);
+            if (hasKeyedBuffers) {
+                // Its count has their items too, which the ledgers of the queue do not know.
+                drops.set(drops.size() - 1, new Ledger.Drop(drops.getLast().ports(), answer.span(), null));
+                keyed.addDrop(answer.span());
+            }
         }
         List<Integer> indexes = index == Division.WHOLE ? Division.allIndexes() : List.of(index);
         model.add(request + ": " + answer, answer.span(), state -> {
@@ -281,6 +314,12 @@ final class Family {
                 writer + " " + words + " at " + place,
                 span,
                 state -> state.division().placeOf(writer, fields).equals(place));
+    }
+
+    /** A ticket from a connector without partitions may lead anywhere. */
+    void sawResultRoute(String json, Span span, int source, int place) {
+        holds(json + " from " + source + " is sent to " + place, span, state -> state.division().count() > 0
+                && (source == Division.WHOLE || source % state.division().count() == place));
     }
 
     void sawGeneration(String client, long sinceNanos, long sentNanos) {

@@ -51,6 +51,7 @@ final class FamilyAudit {
         family.clients.forEach(client -> client.finish(PATIENCE));
         Division division = finishDeploy(found);
         var _ = empty(division);
+        family.keyed.balance();
         List<Dead.Letter> letters = family.letters().orElseThrow(() -> new AssertionError("`dead list` fails"));
         List<BooleanSupplier> verdicts = new ArrayList<>();
         long missing = 0;
@@ -67,6 +68,7 @@ final class FamilyAudit {
         }
         Ledger.requireCounted(missing, family.drops, Family.NAME + " lacks " + missing + " items");
         family.dropLetters();
+        family.clients.forEach(RoutingClient::sayDone);
         divideAnew();
         verdicts.add(() -> {
             family.check();
@@ -83,7 +85,10 @@ final class FamilyAudit {
         }
         ListMultimap<Integer, Long> items = empty(finishDeploy(found));
         Division.allIndexes().forEach(index -> original.ledger(index).checkRestored(backup.cut, items.get(index)));
+        original.keyed.checkRestored(backup.cut, family.keyed);
         family.dropLetters();
+        // The backup has takes of the original's readers, which are gone. An undeploy keeps them for a later deploy.
+        family.undeploy(Division.WHOLE, false, false).require("undeploy");
         divideAnew();
     }
 
@@ -110,9 +115,12 @@ final class FamilyAudit {
         var reader = new RoutingClient(stage, family);
         for (int tries = 0; tries < TRIES; tries++, world.sleep(100 * MILLISECOND)) {
             for (int index : division.indexes()) {
-                Stream.generate(() -> reader.take(index, Duration.ofMillis(100)))
+                Stream.generate(() -> reader.take(index, Ledger.OUT, Duration.ofMillis(100)))
                         .takeWhile(Optional::isPresent)
-                        .forEach(item -> items.put(index, item.orElseThrow()));
+                        .forEach(item -> items.put(index, Client.itemIn(item.orElseThrow())));
+                if (family.hasKeyedBuffers) {
+                    new KeyedServices(stage, family).drain(reader, index);
+                }
             }
             reader.requireNoComplaint();
             Status.Reply status = stage.desk

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.servers.operator;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Open;
@@ -13,6 +14,7 @@ import dev.tidelock.engine.Opening;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.judge.Division;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.judge.Span;
@@ -61,6 +63,7 @@ final class RoutingClient {
     private final World world;
     private final Family family;
     private final String name;
+    private final boolean confirms;
     private final Map<String, Lane> lanes = new TreeMap<>();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private Runnable lastRepeat = () -> {};
@@ -73,6 +76,7 @@ final class RoutingClient {
         this.family = family;
         world = stage.world;
         name = "router-" + stage.nextNumber();
+        confirms = !world.mix.beginsAtEarlierLevel && world.chance(0.6);
     }
 
     void start(long restMillis, Runnable operation) {
@@ -105,6 +109,21 @@ final class RoutingClient {
         World.require(Waiting.done(ended, patience), "an operation never gets its outcome: " + name);
         repeatLast();
         requireNoComplaint();
+    }
+
+    /** Lets the cluster forget all its takes, so that their partitions may go. */
+    void sayDone() {
+        lastRepeat = () -> {};
+        stopping = false;
+        for (Lane lane : lanes.values()) {
+            while (lane.seq > 1 && isStale(settle(Request.newBuilder().setOpen(opening(lane).setGeneration(lane.generation)).setDone(lane.seq - 1).setPing(true).build(), SILENCE, false))) {
+                resume(lane);
+            }
+        }
+    }
+
+    private static boolean isStale(Word word) {
+        return word.error() != null && word.error().failure() == Failure.STALE;
     }
 
     void requireNoComplaint() {
@@ -149,28 +168,42 @@ final class RoutingClient {
         return Optional.empty();
     }
 
-    /** Returns the item if one was taken. */
-    Optional<Long> take(int index, Duration timeout) {
-        Word word = operate(lane(index, Ledger.OUT), 0, null, timeout);
-        if (word.error() != null && !stopping && word.error().failure() == Failure.STALE) {
-            word = operate(lane(index, Ledger.OUT), 0, null, timeout);
+    /** Puts a result for a job of that partition. It asks the connector's own name, which must send it there by its ticket. */
+    void answer(int source, String json) {
+        int index = Division.WHOLE;
+        for (int hops = 0; hops < MOST_HOPS && !stopping; hops++) {
+            long sentNanos = world.clock.nanos();
+            ApiException error = operate(lane(index, KeyedLedger.RESULT), 0, ByteString.copyFromUtf8(json), SILENCE).error();
+            if (error == null) {
+                return;
+            } else if (error.failure() == Failure.WRONG_PARTITION) {
+                index = PartitionNames.indexOf(error.error().getPort());
+                family.sawResultRoute(json, new Span(sentNanos, world.clock.nanos()), source, index);
+            } else if (error.failure() == Failure.BAD_REQUEST) {
+                complaint = "a result is rejected: " + error.getMessage();
+            }
+        }
+    }
+
+    /** Returns the item's text if one was taken. */
+    Optional<String> take(int index, String port, Duration timeout) {
+        Word word = operate(lane(index, port), 0, null, timeout);
+        if (isStale(word) && !stopping) {
+            word = operate(lane(index, port), 0, null, timeout);
         }
         return Optional.ofNullable(word.response())
                 .filter(response -> response.getCompletedCount() > 0)
-                .map(response -> itemIn(response.getCompleted(0)));
+                .map(response -> response.getCompleted(0).getValues(0).toStringUtf8());
     }
 
     private Lane lane(int index, String port) {
         return lanes.computeIfAbsent(family.nameOf(index) + "/" + port, _ -> new Lane(index, port));
     }
 
-    private static long itemIn(Completed take) {
-        return Client.itemIn(take.getValues(0).toStringUtf8());
-    }
 
     private Word operate(Lane lane, long item, @Nullable ByteString value, Duration timeout) {
         Request.Builder builder = Request.newBuilder()
-                .setOpen(opening(lane).setGeneration(lane.generation))
+                .setOpen(opening(lane).setGeneration(lane.generation).setConfirm(confirms && lane.port.equals(KeyedLedger.WORK)))
                 .setDone(Math.max(0, lane.seq - 2));
         Request request = (value == null
                         ? builder.addTakes(
@@ -192,14 +225,19 @@ final class RoutingClient {
             return word;
         }
         Completed completed = response.getCompletedCount() == 0 ? null : response.getCompleted(0);
+        String json = (value != null || completed == null ? Objects.requireNonNullElse(value, ByteString.EMPTY) : completed.getValues(0)).toStringUtf8();
         var entry = new Ledger.Entry(
                 lane.port,
                 name,
                 lane.seq++,
-                value != null || completed == null ? item : itemIn(completed),
+                value != null || completed == null ? item : KeyedLedger.itemIn(json),
                 span,
                 completed == null ? null : Long.toHexString(completed.getSteps(0)));
-        family.ledger(lane.index).add(entry);
+        if (!KeyedLedger.has(lane.port)) {
+            family.ledger(lane.index).add(entry);
+        } else if (completed != null) {
+            family.keyed.add(lane.index, lane.port, span, json);
+        }
         world.note("operation ends in a partition", lane.index + " " + entry);
         if (completed != null) {
             family.sawGeneration(name + " at " + request.getOpen().getPort(), lane.sinceNanos, sentNanos);

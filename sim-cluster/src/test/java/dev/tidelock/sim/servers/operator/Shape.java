@@ -1,11 +1,13 @@
 package dev.tidelock.sim.servers.operator;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Settings;
+import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.World;
 import dev.tidelock.treo.Treo;
@@ -35,6 +37,15 @@ record Shape(int number, int capacity, List<String> sites) {
     private static final Map<Integer, Connector> FILTERED_QUEUES =
             byCapacity("(in, y) filter<\"value != null\">(y, out)");
 
+    private static final Map<Integer, Connector> WITH_KEYED_BUFFERS = Maps.toMap(
+            PLAIN_QUEUES.keySet(),
+            capacity -> whole(
+                    capacity,
+                    "(in, out) jobs<\"value.k\", \"1s\", 3, 99>(job, work, result, done, done)"
+                            + " join<\"value.k\", \"2s\", 99>(left, right, pair, pair)"
+                            + " delay<\"" + KeyedLedger.DELAY_MILLIS + "ms\", 99>(slow, due)",
+                    ", job, work, result, done, left, right, pair, slow, due"));
+
     static Shape draw(World world, int number) {
         return new Shape(
                 number,
@@ -56,16 +67,26 @@ record Shape(int number, int capacity, List<String> sites) {
     }
 
     Deploy request(String name, boolean confirm, boolean reuse) {
+        return request(name, name.equals(FILTERED) ? FILTERED_QUEUES : PLAIN_QUEUES, confirm, reuse);
+    }
+
+    /** It also has a `jobs`, a `join` and a `delay`, which run from the one site to the other too. */
+    Deploy requestWithKeyedBuffers(String name, boolean confirm) {
+        return request(name, WITH_KEYED_BUFFERS, confirm, true);
+    }
+
+    private Deploy request(String name, Map<Integer, Connector> connectors, boolean confirm, boolean reuse) {
+        Connector connector = Objects.requireNonNull(connectors.get(capacity));
         List<PlacementRule> rules = sites.isEmpty()
                 ? List.of()
-                : List.of(
-                        at("in", sites.getFirst()),
-                        at("p", sites.getFirst()),
-                        at("out", sites.getLast()),
-                        at("q", sites.getLast()));
+                : Stream.concat(
+                        Stream.of("in", "p", "job", "left", "slow").map(node -> at(node, sites.getFirst())),
+                        Stream.of("out", "q", "work", "right", "due").map(node -> at(node, sites.getLast())))
+                        .filter(rule -> connector.nodes().contains(rule.nodes()))
+                        .toList();
         return new Deploy(
                 name,
-                Objects.requireNonNull((name.equals(FILTERED) ? FILTERED_QUEUES : PLAIN_QUEUES).get(capacity)),
+                connector,
                 rules,
                 Settings.DEFAULT.withPatienceMs(FIRST_PATIENCE_MS + number),
                 false,
@@ -80,15 +101,15 @@ record Shape(int number, int capacity, List<String> sites) {
     }
 
     private static Map<Integer, Connector> byCapacity(String queue) {
-        return Maps.toMap(List.of(3, 8, LARGEST), capacity -> whole(capacity, queue));
+        return Maps.toMap(List.of(3, 8, LARGEST), capacity -> whole(capacity, queue, ""));
     }
 
-    private static Connector whole(int capacity, String queue) {
-        return compile("main(in, out, bad, never, p, q) { fifo<" + capacity + ">" + queue
+    private static Connector whole(int capacity, String queue, String morePorts) {
+        return compile("main(in, out, bad, never, p, q" + morePorts + ") { fifo<" + capacity + ">" + queue
                 + " fifo<64>(bad, x) filter<\"value.ok\">(x, never) sync(p, q) }");
     }
 
     private static Connector compile(String main) {
-        return Treo.compileText("main", "import reo.sync; import reo.fifo; import reo.filter; " + main, Map.of());
+        return Treo.compileText("main", Treo.libraryImports() + main, Map.of());
     }
 }

@@ -55,7 +55,7 @@ final class Stage {
                 .limit(world.mix.connectors)
                 .forEach(name -> tenants.add(new Tenant(this, name)));
         if (world.chance(0.35)) {
-            families.add(new Family(this));
+            families.add(new Family(this, world.chance(0.4)));
         }
     }
 

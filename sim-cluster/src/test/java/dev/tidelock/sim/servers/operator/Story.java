@@ -260,7 +260,7 @@ public final class Story {
         List<Tenant> originals = List.copyOf(stage.tenants);
         stage.tenants.replaceAll(tenant -> new Tenant(stage, tenant.name));
         List<Family> divided = List.copyOf(stage.families);
-        stage.families.replaceAll(_ -> new Family(stage));
+        stage.families.replaceAll(family -> new Family(stage, family.hasKeyedBuffers));
         boolean fresh = world.chance(0.6);
         if (fresh) {
             world.note("restore goes to a new cluster", "");

@@ -1,0 +1,9 @@
+# Fewer partitions strand the items that a reader has taken ahead
+
+A library's named reader takes ahead, so some of its completed takes have never reached its program. They counted as delivered, and a deploy with fewer partitions
+was accepted. The reader then opened only the partitions that were left, and never got those items. No release had this.
+
+A new division is now refused while a port that would go keeps a take of a name that has been resumed, as every library's has. Refusing for any kept take, as a change
+does for a port that goes, would have made each HTTP client say `done` first, although it has seen all that it took and its outcomes are promised to stay readable.
+
+`faults/exactly_once/partitions_check_routes.py` has the case.
