@@ -53,7 +53,21 @@ The session now notes the first put that it really rejected.
 It weighs parts and knew nothing of partitions. Its move towards a connector's clients would have drawn all partitions to one site. That move is now left out if it spreads them less evenly,
 and a move for relief counts half if it does. A ban was rejected: with as many partitions as machines, no slow machine could shed one.
 
+It also evened out only processors, while on small machines the uplinks gave out first. The table has the most that a server sends, over the mean, in the balancer's own
+model of 80 two-core machines (`BalancerTest`), with Quaymark at 1,500,000 puts a second and a partition for each 25,000. Each figure is over eight seeds.
+
+| Balancer | Uplink, mean and worst seed | Busiest processor, over the best possible | Moves |
+|---|---|--:|--:|
+| As it was | 1.52, 1.58 | 1.27 | 69 |
+| Settling for 60 s, not 16 | 1.52, 1.58 | 1.27 | 72 |
+| A byte costs 8 ns, not 3 | 1.45, 1.51 | 1.29 | 65 |
+| A machine's strain is the greater of its processor's and its uplink's | 1.22, 1.27 | 1.34 | 101 |
+| **Both strains count in the stress** | 1.21, 1.28 | 1.29 | 88 |
+
+At 1,000,000 it is 1.38, down from 1.65. Without partitions one connector sends 2.6 times the mean wherever it runs. Weighing uplinks there gained nothing, and in one seed of 24
+a slowed machine kept its large part for 23 s in place of 11. So they are weighed only while no part sends over twice the mean.
+
 ## The oracle
 
 A third of the cluster simulator's seeds add a name that is deployed now whole and now in up to three partitions. Its clients guess partitions and follow 421 and 412.
-The model orders every 421, 400 and completed put against the deploys, with a hash of its own.
+The model orders every 421, 400 and completed put against the deploys, with a hash of its own. In two of five of those seeds the connector also has a `jobs`, a `join` and a `delay`.

@@ -19,6 +19,9 @@ final class Costs {
     /** A byte sent or received, with its encryption. */
     private static final double BYTE = 0.003 * MICRO;
 
+    /** A byte that is sent never weighs more than this, so that uplinks with little to do cause no move. It is a core for 50 MB/s. */
+    static final double MOST_PER_SENT_BYTE = 0.02 * MICRO;
+
     private static final double LOGGED_BYTE = 0.002 * MICRO;
     private static final int FOLLOWERS = 2;
 
@@ -64,6 +67,19 @@ final class Costs {
 
     static double following(Traffic traffic) {
         return traffic.uses() * FOLLOWED_USE + traffic.carriedBytes() * (BYTE + LOGGED_BYTE) + fed(traffic) * BYTE;
+    }
+
+    /** The bytes a second that a part's leader sends. Items cross a cut from where they were put. */
+    static double sentLeading(Traffic traffic, int neighbours) {
+        double taken =
+                traffic.takes() == 0 ? 0 : traffic.clientBytes() * traffic.takes() / (traffic.puts() + traffic.takes());
+        return taken
+                - traffic.heavyBytes()
+                + traffic.carriedBytes() * (FOLLOWERS + (traffic.puts() == 0 ? 0 : Math.min(neighbours, 2)));
+    }
+
+    static double sentFollowing(Traffic traffic) {
+        return fed(traffic);
     }
 
     /** What each follower may send to heavy readers. The leader is spared only as much, since not every reader is fed. */

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * Weighs each machine's work, and keeps the weights right while changes are tried out. A machine's <i>strain</i> is its
- * work over its capacity. The <i>stress</i> is the sum of all strains to the fourth power, so it is least when they are
- * even, and the busiest machines count most.
+ * work over its capacity, or that of its uplink if that is more. The <i>stress</i> is the sum of all those to the fourth power, so it
+ * is least when they are even, and the busiest machines count most.
  */
 final class MachineLoads {
     static final class Machine {
@@ -33,6 +33,9 @@ final class MachineLoads {
         final Map<Machine, Integer> peers = new LinkedHashMap<>();
 
         double cores;
+
+        /** What it sends, as the cores that would strain it as much. */
+        double uplink;
         /** Whether it has a server that is there, and may be given work. */
         boolean working;
 
@@ -42,7 +45,11 @@ final class MachineLoads {
         }
 
         double strain() {
-            return cores / capacity;
+            return Math.max(cores, uplink) / capacity;
+        }
+
+        double stress() {
+            return fourth(cores / capacity) + fourth(uplink / capacity);
         }
 
         /** How much stress a further core of work would add. */
@@ -60,6 +67,8 @@ final class MachineLoads {
         List<Machine> followers = List.of();
         double leading;
         double following;
+        double sentLeading;
+        double sentFollowing;
         double uses;
 
         Group(Shard shard, String leader, Machine head) {
@@ -92,6 +101,10 @@ final class MachineLoads {
             return new PartName(deployment.layout().id(), place.origin());
         }
 
+        double sentLeading() {
+            return Costs.sentLeading(demand.traffic(), place.neighbours().size());
+        }
+
         double uses() {
             return demand.traffic().uses();
         }
@@ -101,6 +114,9 @@ final class MachineLoads {
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<Integer, Group> groups = new LinkedHashMap<>();
     private double stress;
+
+    /** What a byte a second adds to an {@link Machine#uplink}. */
+    private double coresPerByte;
 
     MachineLoads(LoadSnapshot loadSnapshot) {
         this.loadSnapshot = loadSnapshot;
@@ -115,6 +131,7 @@ final class MachineLoads {
                 .forEach(this::addPieces);
         groups.values().forEach(group -> chargeGroup(group, 1));
         machines().forEach(machine -> charge(machine, loadSnapshot.corrections().getOrDefault(machine.name, 0.0)));
+        weighUplinks();
         loadSnapshot.underWay().forEach(this::apply);
     }
 
@@ -215,6 +232,30 @@ final class MachineLoads {
         }
     }
 
+    /**
+     * No machine says what its uplink can carry. So the least that the busiest must send, which is the mean or what one part
+     * sends, counts as much as the mean machine's work. If one part sends over twice the mean, its uplink gives out long before any that a move could spare.
+     */
+    private void weighUplinks() {
+        double sent = groups().stream()
+                .mapToDouble(group -> group.sentLeading + group.sentFollowing * group.followers.size())
+                .sum();
+        double cores = machines().stream().mapToDouble(machine -> machine.cores).sum();
+        double byOnePart = groups().stream()
+                .flatMap(group -> group.pieces.stream())
+                .mapToDouble(Piece::sentLeading)
+                .max()
+                .orElse(0);
+        double least = Math.max(sent, byOnePart * machines.size());
+        coresPerByte = sent <= 0 || least > 2 * sent ? 0 : Math.min(cores / least, Costs.MOST_PER_SENT_BYTE);
+        groups().forEach(group -> chargeUplinks(group, 1));
+    }
+
+    private void chargeUplinks(Group group, int sign) {
+        charge(group.head, 0, sign * group.sentLeading * coresPerByte);
+        group.followers.forEach(follower -> charge(follower, 0, sign * group.sentFollowing * coresPerByte));
+    }
+
     private void addGroup(Shard shard) {
         String known = loadSnapshot.leaders().get(shard.id());
         String leader = known != null && shard.intended().contains(known) ? known : shard.preferred();
@@ -270,10 +311,13 @@ final class MachineLoads {
     private static void add(Group group, Piece piece, int sign) {
         group.leading += sign * piece.leading;
         group.following += sign * piece.following;
+        group.sentLeading += sign * piece.sentLeading();
+        group.sentFollowing += sign * Costs.sentFollowing(piece.demand.traffic());
         group.uses += sign * piece.uses();
     }
 
     private void chargeGroup(Group group, int sign) {
+        chargeUplinks(group, sign);
         charge(group.head, sign * (group.leading + Costs.leadingRecords(group.uses)));
         for (Machine follower : group.followers) {
             charge(follower, sign * (group.following + Costs.followingRecords(group.uses)));
@@ -301,9 +345,14 @@ final class MachineLoads {
     }
 
     private void charge(Machine machine, double cores) {
-        stress -= fourth(machine.strain());
+        charge(machine, cores, 0);
+    }
+
+    private void charge(Machine machine, double cores, double uplink) {
+        stress -= machine.stress();
         machine.cores += cores;
-        stress += fourth(machine.strain());
+        machine.uplink += uplink;
+        stress += machine.stress();
     }
 
     private static double fourth(double strain) {

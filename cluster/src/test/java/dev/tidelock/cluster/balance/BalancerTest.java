@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,21 +299,31 @@ class BalancerTest {
         assertCalmsDown(world);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void withPartitionsNoServerSendsMuchMoreThanTheMean(long seed) {
+        World world = new World(seed, 80, 1_500_000);
+        world.partitionEvery(25_000);
+        world.run(60);
+
+        assertThat(world.unevennessOfUplinks()).isLessThan(1.3);
+        assertCalmsDown(world);
+    }
+
     @Test
     void partitionsStayApartThoughTheirClientsAreAtOneSite() {
-        World world = new World(1, 12, 6_000);
-        List<String> partitions = IntStream.rangeClosed(1, 12)
-                .mapToObj(copy -> "manifest-" + copy)
+        World world = new World(1, 12, 20_000);
+        String hottest = world.hottest("manifest");
+        world.partitionEvery(200);
+        List<String> partitions = world.shares.keySet().stream()
+                .filter(name -> name.startsWith(hottest + "@"))
                 .toList();
-        world.partition(partitions);
-        partitions.forEach(name -> {
-            world.shares.put(name, 0.03);
-            world.clientSites.put(name, "a");
-        });
+        partitions.forEach(name -> world.clientSites.put(name, "a"));
         world.run(120);
 
         assertThat(partitions.stream()
                         .map(name -> world.serverOf(world.layout(name).parts().getFirst())))
+                .hasSize(9)
                 .doesNotHaveDuplicates();
     }
 

@@ -15,6 +15,7 @@ import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Traffic;
 import dev.tidelock.cluster.load.Usage;
 import dev.tidelock.cluster.shard.query.BufferTotals;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Partitioning;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,7 +88,7 @@ final class World {
         int[] turns = new int[SITES.size() + 1];
         for (Kind kind : QUAYMARK) {
             for (int copy = 1; copy <= kind.copies(); copy++) {
-                deploy(kind.name() + "-" + copy, kind, turns);
+                deploy(kind.name() + "-" + copy, kind, turns, null);
             }
         }
         reshuffle();
@@ -224,11 +225,46 @@ final class World {
         return catalog.requireServer(shard(part.shard()).preferred()).server();
     }
 
-    /** Makes these the partitions of one connector, as far as the balancer can tell. */
-    void partition(List<String> connectors) {
-        var partitioning = new Partitioning(connectors.size(), null, 1, Map.of());
-        connectors.forEach(
-                name -> put(name, layout(layout(name).id(), layout(name).parts(), partitioning)));
+    /** Divides each connector that is offered over so many puts a second, or half as many if it is cut, as an operator would. */
+    void partitionEvery(double puts) {
+        int[] turns = new int[SITES.size() + 1];
+        for (Kind kind : QUAYMARK) {
+            for (int copy = 1; copy <= kind.copies(); copy++) {
+                String name = kind.name() + "-" + copy;
+                double share = Objects.requireNonNull(shares.get(name));
+                int count = (int) Math.ceil(rate * share / (kind.parts().size() > 1 ? puts / 2 : puts));
+                if (count > 1) {
+                    shares.put(name, 0.0);
+                    var partitioning = new Partitioning(count, null, catalog.version(), Map.of());
+                    for (int index = 0; index < count; index++) {
+                        shares.put(PartitionNames.of(name, index), share / count);
+                        deploy(PartitionNames.of(name, index), kind, turns, partitioning);
+                    }
+                }
+            }
+        }
+    }
+
+    /** The most items that a server sends, over the mean. A leader sends each to its followers, its readers and across its cuts. */
+    double unevennessOfUplinks() {
+        Map<String, Double> sent = new HashMap<>();
+        catalog.deployments().stream()
+                .forEach(deployment -> deployment.layout().parts().forEach(part -> {
+                    Role role = role(deployment, part);
+                    double acrossCuts = role.puts() == 0 || role.takes() == 0
+                            ? 1 - role.takes()
+                            : role.puts() == 1 ? role.neighbours() : 0;
+                    double fed = traffic(deployment, part, 1).heavyBytes() / ITEM_BYTES;
+                    sent.merge(
+                            serverOf(part).id(),
+                            carried(deployment, part) * (2 + acrossCuts) + rate(deployment) * role.takes() - fed,
+                            Double::sum);
+                    shard(part.shard()).copies().stream()
+                            .filter(server -> !server.equals(serverOf(part).id()))
+                            .forEach(follower -> sent.merge(follower, fed / 2, Double::sum));
+                }));
+        return Collections.max(sent.values())
+                / (sent.values().stream().mapToDouble(items -> items).sum() / servers);
     }
 
     private static Layout layout(long id, List<PartPlace> parts, @Nullable Partitioning partitioning) {
@@ -251,7 +287,7 @@ final class World {
         edit(edit -> edit.put(new Deployment(connector, new State.Running(layout))));
     }
 
-    private void deploy(String name, Kind kind, int[] turns) {
+    private void deploy(String name, Kind kind, int[] turns, @Nullable Partitioning partitioning) {
         boolean cut = kind.parts().size() > 1;
         int hub = random.nextInt(2);
         List<Integer> shards = IntStream.range(0, kind.parts().size())
@@ -267,7 +303,7 @@ final class World {
                         new Layout.Ties(cut, false, !cut),
                         null))
                 .toList();
-        put(name, layout(catalog.version(), parts, null));
+        put(name, layout(catalog.version(), parts, partitioning));
         parts.forEach(
                 part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));
     }

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.deploy;
 
-import dev.tidelock.engine.Uncollected;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -8,6 +7,7 @@ import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.Uncollected;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;

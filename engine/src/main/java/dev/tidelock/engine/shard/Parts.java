@@ -1,6 +1,5 @@
 package dev.tidelock.engine.shard;
 
-import dev.tidelock.engine.Uncollected;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -26,6 +25,7 @@ import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.UnbuildablePartException;
+import dev.tidelock.engine.Uncollected;
 import dev.tidelock.engine.deploy.Arrivals;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;

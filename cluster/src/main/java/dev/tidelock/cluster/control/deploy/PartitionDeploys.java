@@ -1,9 +1,5 @@
 package dev.tidelock.cluster.control.deploy;
 
-import java.util.stream.Collectors;
-import dev.tidelock.model.Connector;
-import dev.tidelock.model.End;
-import dev.tidelock.model.Operation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -29,6 +25,9 @@ import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.compiler.Separability;
 import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Settings;
 import java.util.ArrayList;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -254,8 +254,13 @@ public final class PartitionDeploys {
                             row.layout(),
                             stocks,
                             "the partitions and their key change only while none holds an item, so take or purge them first");
-                    if (stocks.stream().anyMatch(found -> found.stock().items() > 0 && found.stock().kind() == End.Kind.TAKE)) {
-                        rollouts.requireCollected(row.name(), row.layout(), port -> !staying.contains(row.name()) || !outputs.contains(port));
+                    if (stocks.stream()
+                            .anyMatch(found ->
+                                    found.stock().items() > 0 && found.stock().kind() == End.Kind.TAKE)) {
+                        rollouts.requireCollected(
+                                row.name(),
+                                row.layout(),
+                                port -> !staying.contains(row.name()) || !outputs.contains(port));
                     }
                 }
 

@@ -1,7 +1,5 @@
 package dev.tidelock.cluster.control.rollout;
 
-import dev.tidelock.cluster.control.carry.Difference;
-import java.util.function.Predicate;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Changing;
@@ -11,6 +9,7 @@ import dev.tidelock.cluster.catalog.Fetching;
 import dev.tidelock.cluster.catalog.Fetching.Fetch;
 import dev.tidelock.cluster.catalog.Heirs;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.rpc.Calls;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rollouts under way in one term: at most one for each connector. Callers hold the connector's lock. */
@@ -171,18 +171,25 @@ public final class Rollouts {
     public void requireCollected(String name, Layout layout, Predicate<String> goes) {
         List<String> left;
         try {
-            left = calls.all(layout.portShards(), shard -> leaders.call(shard, Exports.UNCOLLECTED, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
+            left = calls
+                    .all(
+                            layout.portShards(),
+                            shard -> leaders.call(
+                                    shard, Exports.UNCOLLECTED, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
                     .stream()
                     .flatMap(readers -> readers.all().stream())
                     .filter(reader -> goes.test(reader.port()))
-                    .map(reader -> reader.client() + " has not said done for " + Difference.items(reader.items()) + " at " + name + "/" + reader.port())
+                    .map(reader -> reader.client() + " has not said done for " + Difference.items(reader.items())
+                            + " at " + name + "/" + reader.port())
                     .toList();
         } catch (ClusterException e) {
             throw Waiting.stopping() ? e : Refusals.cannotStop(name, e);
         }
         if (!left.isEmpty()) {
             throw Refusals.of(
-                    name + " has undelivered items at ports that would go", left, "let those readers finish, or `collect` their items");
+                    name + " has undelivered items at ports that would go",
+                    left,
+                    "let those readers finish, or `collect` their items");
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard.order;
 
-import dev.tidelock.engine.Uncollected;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.Uncollected;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
@@ -51,7 +51,8 @@ public final class Exports {
     public static final Method<Queries.PartOf, Stocks> COUNT =
             new Method<>("count", Queries.PartOf.class, Stocks.class);
     public static final Method<Queries.PartOf, Space> SPACE = new Method<>("space", Queries.PartOf.class, Space.class);
-    public static final Method<Queries.PartOf, Readers> UNCOLLECTED = new Method<>("uncollected", Queries.PartOf.class, Readers.class);
+    public static final Method<Queries.PartOf, Readers> UNCOLLECTED =
+            new Method<>("uncollected", Queries.PartOf.class, Readers.class);
     public static final Method<Fetch, Piece> FETCH = new Method<>("export", Fetch.class, Piece.class);
 
     private static final Piece LOST = new Piece(null, 0, false);
@@ -96,7 +97,8 @@ public final class Exports {
         calls.serve(
                 UNCOLLECTED,
                 part -> new Readers(Waiting.result(copies.requireHost(part.shard())
-                        .<List<Uncollected>>ask((engine, done) -> engine.admin().uncollected(part.deployment(), done::complete)))));
+                        .<List<Uncollected>>ask(
+                                (engine, done) -> engine.admin().uncollected(part.deployment(), done::complete)))));
         calls.serve(
                 SPACE,
                 part -> Waiting.result(copies.requireHost(part.shard())

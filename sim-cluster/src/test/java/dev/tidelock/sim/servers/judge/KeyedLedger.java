@@ -1,13 +1,14 @@
 package dev.tidelock.sim.servers.judge;
 
+import static dev.tidelock.sim.servers.world.World.require;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
-import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.regex.Pattern;
-import static dev.tidelock.sim.servers.world.World.require;
 
 /**
  * What clients saw of the {@code jobs}, the {@code join} and the {@code delay} in a connector's partitions. Items are objects whose
@@ -26,7 +27,8 @@ public final class KeyedLedger {
     public static final long DELAY_MILLIS = 300;
 
     /** By input, the port by which its items leave. */
-    public static final ImmutableMap<String, String> EXITS = ImmutableMap.of(JOB, DONE, LEFT, PAIR, RIGHT, PAIR, SLOW, DUE);
+    public static final ImmutableMap<String, String> EXITS =
+            ImmutableMap.of(JOB, DONE, LEFT, PAIR, RIGHT, PAIR, SLOW, DUE);
 
     private static final Pattern ITEM = Pattern.compile("\\{\"n\":(\\d+),(?:\"j\":\"\\w\",)?\"k\":\"(\\w)\"}");
     private static final Pattern ANSWER = Pattern.compile("\"value\":(\\d+)");
@@ -46,12 +48,15 @@ public final class KeyedLedger {
 
     /** Of the first item in that text. */
     public static long itemIn(String json) {
-        return Long.parseLong(ITEM.matcher(json).results().findFirst().orElseThrow().group(1));
+        return Long.parseLong(
+                ITEM.matcher(json).results().findFirst().orElseThrow().group(1));
     }
 
     public void add(int partition, String port, Span span, String json) {
-        ITEM.matcher(json).results().forEach(item -> (EXITS.containsKey(port) ? puts : takes)
-                .add(new Sighting(Long.parseLong(item.group(1)), item.group(2), partition, port, span, json)));
+        ITEM.matcher(json)
+                .results()
+                .forEach(item -> (EXITS.containsKey(port) ? puts : takes)
+                        .add(new Sighting(Long.parseLong(item.group(1)), item.group(2), partition, port, span, json)));
     }
 
     public void addDrop(Span call) {
@@ -61,7 +66,8 @@ public final class KeyedLedger {
     /** Once all three buffers are empty. */
     public void balance() {
         Map<Long, Sighting> exits = checkTakes(takes);
-        puts.forEach(put -> require(exits.containsKey(put.item()) || mayBeDropped(put, Span.NEVER), "an item is lost: " + put));
+        puts.forEach(put ->
+                require(exits.containsKey(put.item()) || mayBeDropped(put, Span.NEVER), "an item is lost: " + put));
     }
 
     /** What has left a restored connector must be what was in it at one moment of the backup's cut. */
@@ -71,10 +77,15 @@ public final class KeyedLedger {
         for (Sighting put : puts) {
             Sighting take = before.get(put.item());
             if (after.containsKey(put.item())) {
-                require(!cut.precedes(put.span()) && (take == null || !take.span().precedes(cut)), "a restored item was not there at the cut: " + put);
+                require(
+                        !cut.precedes(put.span())
+                                && (take == null || !take.span().precedes(cut)),
+                        "a restored item was not there at the cut: " + put);
             } else {
                 require(
-                        !put.span().precedes(cut) || (take != null && !cut.precedes(take.span())) || mayBeDropped(put, cut.answeredNanos()),
+                        !put.span().precedes(cut)
+                                || (take != null && !cut.precedes(take.span()))
+                                || mayBeDropped(put, cut.answeredNanos()),
                         "a backup lacks an item: " + put + ", cut at " + cut);
             }
         }
@@ -98,18 +109,28 @@ public final class KeyedLedger {
             if (take.port().equals(WORK)) {
                 continue;
             }
-            require(take.port().equals(EXITS.get(put.port())) && exits.put(take.item(), take) == null, "an item is doubled or astray: " + take);
+            require(
+                    take.port().equals(EXITS.get(put.port())) && exits.put(take.item(), take) == null,
+                    "an item is doubled or astray: " + take);
             if (take.port().equals(PAIR)) {
-                require(keysOfGroups.computeIfAbsent(take.json(), _ -> take.key()).equals(take.key()), "a group has two keys: " + take);
+                require(
+                        keysOfGroups
+                                .computeIfAbsent(take.json(), _ -> take.key())
+                                .equals(take.key()),
+                        "a group has two keys: " + take);
                 continue;
             }
-            Long earlier = latest.put(List.of(take.partition(), take.port(), take.port().equals(DONE) ? take.key() : ""), take.item());
+            Long earlier = latest.put(
+                    List.of(take.partition(), take.port(), take.port().equals(DONE) ? take.key() : ""), take.item());
             require(earlier == null || earlier < take.item(), "an item overtakes " + earlier + ": " + take);
             require(
-                    !take.port().equals(DUE) || take.span().answeredNanos() - put.span().sentNanos() >= DELAY_MILLIS * 1_000_000,
+                    !take.port().equals(DUE)
+                            || take.span().answeredNanos() - put.span().sentNanos() >= DELAY_MILLIS * 1_000_000,
                     "a delay is early: " + take + " after " + put);
             require(
-                    ANSWER.matcher(take.json()).results().allMatch(answer -> Long.parseLong(answer.group(1)) == take.item()),
+                    ANSWER.matcher(take.json())
+                            .results()
+                            .allMatch(answer -> Long.parseLong(answer.group(1)) == take.item()),
                     "a job has another's result: " + take);
         }
         return exits;

@@ -11,9 +11,9 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Settings;
-import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.judge.CallOrder;
 import dev.tidelock.sim.servers.judge.Division;
+import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.judge.Partitioned;
 import dev.tidelock.sim.servers.judge.Span;
@@ -108,9 +108,7 @@ final class Family {
         });
         reader.start(
                 world.pick(List.of(50, 200, 1000)),
-                () -> reader.take(
-likelyIndex(), Ledger.OUT,
-                        Duration.ofNanos(world.span(200))));
+                () -> reader.take(likelyIndex(), Ledger.OUT, Duration.ofNanos(world.span(200))));
     }
 
     /** One that the storm's end stops. */
@@ -141,7 +139,9 @@ likelyIndex(), Ledger.OUT,
         boolean independent = hasKeyedBuffers && !"k".equals(division.key());
         Deploy request = request(shape, NAME, confirm)
                 .withPartitions(
-                        division.count() == 0 ? null : new Deploy.Partitions(division.count(), division.key(), independent));
+                        division.count() == 0
+                                ? null
+                                : new Deploy.Partitions(division.count(), division.key(), independent));
         String words = "deploy " + NAME + " " + division + " " + shape + (confirm ? "" : " unconfirmed");
         Answer<Deploy.Reply> answer = stage.desk.ask(words, admin -> admin.deploy(request));
         changes.add(answer.span());
@@ -194,8 +194,10 @@ likelyIndex(), Ledger.OUT,
 
     void changeOne(int index, Shape shape) {
         String words = "deploy " + nameOf(index) + " " + shape;
-        Answer<Deploy.Reply> answer =
-                stage.desk.ask(words, admin -> admin.deploy(request(shape, nameOf(index), true).withPartitions(hasKeyedBuffers ? new Deploy.Partitions(null, null, true) : null)));
+        Answer<Deploy.Reply> answer = stage.desk.ask(
+                words,
+                admin -> admin.deploy(request(shape, nameOf(index), true)
+                        .withPartitions(hasKeyedBuffers ? new Deploy.Partitions(null, null, true) : null)));
         changes.add(answer.span());
         model.add(words + ": " + brief(answer), answer.span(), state -> {
             boolean exists = state.runs() && index < state.division().count();
@@ -318,8 +320,12 @@ likelyIndex(), Ledger.OUT,
 
     /** A ticket from a connector without partitions may lead anywhere. */
     void sawResultRoute(String json, Span span, int source, int place) {
-        holds(json + " from " + source + " is sent to " + place, span, state -> state.division().count() > 0
-                && (source == Division.WHOLE || source % state.division().count() == place));
+        holds(
+                json + " from " + source + " is sent to " + place,
+                span,
+                state -> state.division().count() > 0
+                        && (source == Division.WHOLE
+                                || source % state.division().count() == place));
     }
 
     void sawGeneration(String client, long sinceNanos, long sentNanos) {

@@ -1,18 +1,18 @@
 package dev.tidelock.sim.servers.operator;
 
+import static dev.tidelock.sim.servers.judge.KeyedLedger.WORK;
+
+import dev.tidelock.sim.servers.judge.KeyedLedger;
+import dev.tidelock.sim.servers.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
-import static dev.tidelock.sim.servers.judge.KeyedLedger.WORK;
-
-import dev.tidelock.sim.servers.judge.Division;
-import dev.tidelock.sim.servers.judge.KeyedLedger;
-import dev.tidelock.sim.servers.world.World;
 
 /** The clients of the keyed buffers in a connector's partitions: a writer, a worker and a reader. */
 record KeyedServices(Stage stage, Family family) {
     private static final Pattern TICKET = Pattern.compile("\"ticket\":\"[^\"]+\"");
-    private static final List<String> EXITS = KeyedLedger.EXITS.values().stream().distinct().toList();
+    private static final List<String> EXITS =
+            KeyedLedger.EXITS.values().stream().distinct().toList();
     private static final Duration GLANCE = Duration.ofMillis(50);
 
     void start() {
@@ -22,7 +22,9 @@ record KeyedServices(Stage stage, Family family) {
         RoutingClient reader = family.newClient();
         writer.start(world.pick(List.of(200, 800)), () -> {
             if (!family.writersRest()) {
-                String port = world.chance(0.4) ? KeyedLedger.JOB : world.pick(KeyedLedger.EXITS.keySet().asList());
+                String port = world.chance(0.4)
+                        ? KeyedLedger.JOB
+                        : world.pick(KeyedLedger.EXITS.keySet().asList());
                 var _ = writer.put(port, Duration.ofNanos(world.span(1000)));
             }
         });

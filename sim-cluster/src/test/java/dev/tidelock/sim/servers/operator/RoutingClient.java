@@ -1,6 +1,5 @@
 package dev.tidelock.sim.servers.operator;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Open;
@@ -14,8 +13,8 @@ import dev.tidelock.engine.Opening;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.judge.Division;
+import dev.tidelock.sim.servers.judge.KeyedLedger;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.sim.servers.world.World;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -116,7 +116,15 @@ final class RoutingClient {
         lastRepeat = () -> {};
         stopping = false;
         for (Lane lane : lanes.values()) {
-            while (lane.seq > 1 && isStale(settle(Request.newBuilder().setOpen(opening(lane).setGeneration(lane.generation)).setDone(lane.seq - 1).setPing(true).build(), SILENCE, false))) {
+            while (lane.seq > 1
+                    && isStale(settle(
+                            Request.newBuilder()
+                                    .setOpen(opening(lane).setGeneration(lane.generation))
+                                    .setDone(lane.seq - 1)
+                                    .setPing(true)
+                                    .build(),
+                            SILENCE,
+                            false))) {
                 resume(lane);
             }
         }
@@ -173,7 +181,8 @@ final class RoutingClient {
         int index = Division.WHOLE;
         for (int hops = 0; hops < MOST_HOPS && !stopping; hops++) {
             long sentNanos = world.clock.nanos();
-            ApiException error = operate(lane(index, KeyedLedger.RESULT), 0, ByteString.copyFromUtf8(json), SILENCE).error();
+            ApiException error = operate(lane(index, KeyedLedger.RESULT), 0, ByteString.copyFromUtf8(json), SILENCE)
+                    .error();
             if (error == null) {
                 return;
             } else if (error.failure() == Failure.WRONG_PARTITION) {
@@ -200,10 +209,11 @@ final class RoutingClient {
         return lanes.computeIfAbsent(family.nameOf(index) + "/" + port, _ -> new Lane(index, port));
     }
 
-
     private Word operate(Lane lane, long item, @Nullable ByteString value, Duration timeout) {
         Request.Builder builder = Request.newBuilder()
-                .setOpen(opening(lane).setGeneration(lane.generation).setConfirm(confirms && lane.port.equals(KeyedLedger.WORK)))
+                .setOpen(opening(lane)
+                        .setGeneration(lane.generation)
+                        .setConfirm(confirms && lane.port.equals(KeyedLedger.WORK)))
                 .setDone(Math.max(0, lane.seq - 2));
         Request request = (value == null
                         ? builder.addTakes(
@@ -225,7 +235,10 @@ final class RoutingClient {
             return word;
         }
         Completed completed = response.getCompletedCount() == 0 ? null : response.getCompleted(0);
-        String json = (value != null || completed == null ? Objects.requireNonNullElse(value, ByteString.EMPTY) : completed.getValues(0)).toStringUtf8();
+        String json = (value != null || completed == null
+                        ? Objects.requireNonNullElse(value, ByteString.EMPTY)
+                        : completed.getValues(0))
+                .toStringUtf8();
         var entry = new Ledger.Entry(
                 lane.port,
                 name,

@@ -1,6 +1,5 @@
 package dev.tidelock.sim.servers.operator;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.cluster.api.Deploy;
@@ -14,6 +13,7 @@ import dev.tidelock.treo.Treo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * One version of a connector: a queue, a wire, and a way on which each item becomes a dead letter. With sites, the queue and the wire
@@ -80,8 +80,8 @@ record Shape(int number, int capacity, List<String> sites) {
         List<PlacementRule> rules = sites.isEmpty()
                 ? List.of()
                 : Stream.concat(
-                        Stream.of("in", "p", "job", "left", "slow").map(node -> at(node, sites.getFirst())),
-                        Stream.of("out", "q", "work", "right", "due").map(node -> at(node, sites.getLast())))
+                                Stream.of("in", "p", "job", "left", "slow").map(node -> at(node, sites.getFirst())),
+                                Stream.of("out", "q", "work", "right", "due").map(node -> at(node, sites.getLast())))
                         .filter(rule -> connector.nodes().contains(rule.nodes()))
                         .toList();
         return new Deploy(
