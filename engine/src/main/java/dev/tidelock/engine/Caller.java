@@ -41,6 +41,9 @@ public interface Caller {
     /** The operation's step is saved. {@code value} is null for a put. */
     void completed(long seq, long step, boolean negotiated, @Nullable Value value);
 
+    /** The takes that complete next are saved on another shard, so this one's followers will not get their items. */
+    default void unlogged() {}
+
     void refused(long seq, String reason);
 
     void unknown(long seq, String reason);

@@ -56,6 +56,11 @@ public interface Host {
         return 2_000_000;
     }
 
+    /** Items that cross a cut to one reader are a stream from so many bytes in 100 ms. Its shard then leaves them to their coordinator's log. */
+    default long streamBytes() {
+        return 16 << 10;
+    }
+
     /** Runs a job while turns go on. Deployments get equal shares, however many jobs they have. */
     void runAside(long deployment, Job job);
 

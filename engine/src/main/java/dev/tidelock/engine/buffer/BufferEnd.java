@@ -381,9 +381,14 @@ public final class BufferEnd extends OwnEnd {
                 : turnover.places();
     }
 
+    @Override
+    public int mostStepsOnCredit() {
+        return Math.max(STEPS_ON_CREDIT, buffer.capacity() / 8);
+    }
+
     /** The reading end has freed so many places, for which rounds may be waiting. */
     void noteFreed(long places) {
-        if (buffer.capacity() >= 2 * MOST_STEPS_ON_CREDIT && region.coordinatesOthers()) {
+        if (buffer.capacity() >= 2 * STEPS_ON_CREDIT && region.coordinatesOthers()) {
             if (turnover == null) {
                 turnover = new Turnover(this);
             }
@@ -682,10 +687,10 @@ public final class BufferEnd extends OwnEnd {
 
     /** A run refers to one chunk at most. */
     @Override
-    public long stepsInTurn() {
+    public long stepsInTurn(long placesLeft) {
         return kind() == End.Kind.POP
-                ? Math.min(super.stepsInTurn(), store.items().firstStretch())
-                : super.stepsInTurn();
+                ? Math.min(super.stepsInTurn(placesLeft), store.items().firstStretch())
+                : super.stepsInTurn(placesLeft);
     }
 
     @Override

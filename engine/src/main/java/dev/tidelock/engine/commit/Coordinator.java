@@ -128,13 +128,13 @@ public final class Coordinator {
      * Steps that depend on each other share a round if they can. Otherwise there is a round for each set of fragments,
      * so that a silent one holds up nobody else. A round depends only on rounds with lower numbers.
      */
-    public Round roundFor(Set<Piece> involved, long latestHolder, boolean onCredit) {
+    public Round roundFor(Set<Piece> involved, long latestHolder, int mostSteps) {
         Round round = undecided.get(latestHolder);
         if (round == null || !round.open) {
             round = openRounds.get(involved);
         }
         if (round == null
-                || !round.hasRoom(onCredit)
+                || !round.hasRoom(mostSteps)
                 || round.singleHolds >= HOLDS_IN_A_ROUND
                 || round.id.number() < latestHolder) {
             round = open();
@@ -264,7 +264,7 @@ public final class Coordinator {
     /** Takes up a commit that an earlier leader logged. */
     void recover(Effect.Commit commit) {
         context.count(Counter.RECOVERED_COMMITS);
-        decisions.keep(commit);
+        decisions.keep(commit, 0);
     }
 
     public void lose(Piece piece) {
@@ -384,7 +384,8 @@ public final class Coordinator {
         decisions.announce(
                 round.id,
                 round.prefix,
-                round.shares.stream().map(piece -> piece.route).toList());
+                round.shares.stream().map(piece -> piece.route).toList(),
+                round.mayDefer && !round.earlyParticipants.isEmpty() ? round.bytes : 0);
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
         }
@@ -510,7 +511,7 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            relay.forward(round.close(reliesOnBuffers, !region.part.tracers.isEmpty()));
+            relay.forward(round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies()));
             looks.closed(round);
             if (round.shares.isEmpty()) {
                 reconsider();

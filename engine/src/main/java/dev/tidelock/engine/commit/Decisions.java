@@ -3,6 +3,7 @@ package dev.tidelock.engine.commit;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -19,8 +20,16 @@ import java.util.function.BooleanSupplier;
  * fragment has logged it. An abort has no record: it is the answer for any round that is neither kept nor open.
  */
 final class Decisions {
+    private static final int DEFERRAL_LEVEL = 3;
+
+    /** A participant's next leader gets them in one message, and logs them in one record. */
+    private static final long MOST_COPY_BYTES = 16L << 20;
+
     private static final class Kept {
         final int prefix;
+
+        /** Of the items that participants may have left out of their logs. */
+        final long copyBytes;
 
         /** The routes to the fragments that have not acknowledged, by their shards. */
         final Map<Integer, List<Integer>> routes = new TreeMap<>();
@@ -30,7 +39,8 @@ final class Decisions {
         /** Whether a whole period of repeats has passed since it was sent. */
         boolean old;
 
-        Kept(Effect.Commit commit) {
+        Kept(Effect.Commit commit, long copyBytes) {
+            this.copyBytes = copyBytes;
             prefix = commit.prefix();
             commit.routes().forEach(route -> routes.put(route.getLast(), route));
         }
@@ -44,6 +54,7 @@ final class Decisions {
     private final BooleanSupplier roundComesSoon;
     private final Map<RoundId, Kept> kept = new LinkedHashMap<>();
     private final Chore repeat;
+    private long copyBytes;
 
     Decisions(Region region, Topology topology, Relay relay, EarlyVotes earlyVotes, BooleanSupplier roundComesSoon) {
         this.earlyVotes = earlyVotes;
@@ -55,18 +66,24 @@ final class Decisions {
         this.repeat = new Chore(context.timers.afterMillis(200), this::repeat);
     }
 
-    void announce(RoundId round, int prefix, List<List<Integer>> routes) {
+    /** Whether participants may {@linkplain DeferredShares defer} another share. One that may not has them log and acknowledge all. */
+    boolean hasRoomForCopies() {
+        return copyBytes < MOST_COPY_BYTES && region.part.budget.isAmple() && context.host.level() >= DEFERRAL_LEVEL;
+    }
+
+    void announce(RoundId round, int prefix, List<List<Integer>> routes, long itemBytes) {
         if (prefix == 0 || routes.isEmpty()) {
             routes.forEach(route -> tell(round, route, 0));
         } else {
             Effect.Commit commit = new Effect.Commit(round, prefix, routes);
             region.part.write(commit);
-            keep(commit);
+            keep(commit, itemBytes);
         }
     }
 
-    void keep(Effect.Commit commit) {
-        Kept entry = new Kept(commit);
+    void keep(Effect.Commit commit, long itemBytes) {
+        Kept entry = new Kept(commit, itemBytes);
+        countCopies(itemBytes);
         kept.put(commit.round(), entry);
         context.afterCommit(() -> {
             entry.saved = true;
@@ -83,6 +100,7 @@ final class Decisions {
         Kept entry = kept.get(round);
         if (entry != null && entry.routes.remove(shard) != null && entry.routes.isEmpty()) {
             kept.remove(round);
+            countCopies(-entry.copyBytes);
             region.part.write(new Effect.Settle(round));
         }
     }
@@ -92,6 +110,13 @@ final class Decisions {
         Kept entry = kept.get(round);
         int prefix = entry == null ? 0 : entry.prefix;
         context.afterCommit(() -> tell(round, route, prefix));
+    }
+
+    private void countCopies(long moreBytes) {
+        if (moreBytes != 0) {
+            copyBytes += moreBytes;
+            region.part.account.of(Budget.Kind.KEPT_TAKES).add(moreBytes);
+        }
     }
 
     private void repeat() {

@@ -48,13 +48,14 @@ final class OpenPrepare {
         }
     }
 
-    Messages.Prepare close(RoundId round, boolean reliesOnBuffers, boolean traced) {
+    Messages.Prepare close(RoundId round, boolean reliesOnBuffers, boolean traced, boolean mayDefer) {
         Messages.Prepare.Builder prepare =
                 Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
         shares.forEach((piece, share) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
                 .setReliesOnBuffers(reliesOnBuffers)
                 .setTraced(traced)
+                .setMayDefer(mayDefer)
                 .setNeedsAllItems(share.items.cardinality() == cargo.getItemsCount())
                 .setNeeds(share.needs.build().toByteString())));
         return prepare.setRound(Wire.round(round)).build();

@@ -85,6 +85,7 @@ final class Participant {
     final Pledges pledges;
     final DelayedShares delayedShares;
 
+    private final DeferredShares deferred;
     private final Region region;
     private final Context context;
     private final Topology topology;
@@ -103,7 +104,8 @@ final class Participant {
         this.relay = relay;
         this.region = region;
         this.context = region.context;
-        this.pledges = new Pledges(region);
+        this.deferred = new DeferredShares(region);
+        this.pledges = new Pledges(region, deferred::flowsAt);
         this.delayedShares = new DelayedShares(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
         this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
@@ -140,7 +142,11 @@ final class Participant {
         context.count(Counter.PREPARES);
         share.traced = wanted.getTraced();
         share.look = share.sight.look(context.ticket());
-        save(share);
+        boolean defers = wanted.getMayDefer()
+                && share.binding == null
+                && deferred.suits(round, share.holds)
+                && pledges.covers(round, share.holds);
+        save(share, defers);
         inDoubt.put(round, share);
         ask.schedule();
         Runnable earlyVote = () -> {
@@ -148,7 +154,9 @@ final class Participant {
             vote(share, prefix, region.part.self.term(), votesLast);
         };
         boolean fitsVote = share.binding == null || share.binding.fitsVote(share.holds, context);
-        if (!fitsVote || !pledges.voteEarly(round, share.record.route(), share.holds, earlyVote)) {
+        if (defers) {
+            earlyVote.run();
+        } else if (!fitsVote || !pledges.voteEarly(round, share.record.route(), share.holds, earlyVote)) {
             context.afterCommit(() -> {
                 if (!share.voted) {
                     vote(share, prefix, 0, votesLast);
@@ -159,6 +167,7 @@ final class Participant {
 
     /** The vote waits for a commit, or a deposed leader could miss a request that its successor has saved. */
     void lookAgain(RoundId round, boolean mayBind, List<Integer> routeBack) {
+        deferred.logAll();
         Prepared share = inDoubt.get(round);
         Messages.Notice.Builder vote = Wire.notice(Messages.Notice.Kind.VOTE, round, routeBack, 0);
         if (share != null && !share.inherited && share.decisionRoute == null) {
@@ -166,7 +175,7 @@ final class Participant {
             vote.setPrefix(finding.prefix()).setLook(share.describe(finding.look()));
             if (finding.look().getBound()) {
                 context.count(Counter.LATE_BINDINGS);
-                save(share);
+                save(share, false);
             }
         }
         context.afterCommit(() -> relay.send(vote.build(), false));
@@ -242,6 +251,10 @@ final class Participant {
             region.part.noteOtherLeader(fence);
         }
         Prepared share = inDoubt.get(round);
+        if (share == null && deferred.has(round)) {
+            // It is acknowledged when the log has it.
+            return;
+        }
         delayedShares.decided(round);
         if (share == null) {
             // The coordinator forgets its copy of a share once that is acknowledged.
@@ -332,9 +345,13 @@ final class Participant {
         return true;
     }
 
-    private void save(Prepared share) {
+    private void save(Prepared share, boolean defers) {
         share.record = new Effect.Prepare(share.record.round(), share.record.route(), Runs.saved(share.holds));
-        region.part.write(share.record);
+        if (defers) {
+            deferred.add(share.record, share.holds);
+        } else {
+            region.part.write(share.record);
+        }
     }
 
     private static void acquire(Prepared share, Hold hold) {
@@ -355,7 +372,12 @@ final class Participant {
         }
         RoundId round = share.record.round();
         inDoubt.remove(round);
-        region.part.write(new Effect.Resolve(round, share.prefix));
+        var end = new Effect.Resolve(round, share.prefix);
+        Runnable acknowledge = () -> acknowledge(round, end.prefix(), routeBack);
+        boolean isDeferred = deferred.resolve(end, acknowledge);
+        if (!isDeferred) {
+            region.part.write(end);
+        }
         int index = 0;
         for (Effect.Held held : share.record.held()) {
             if (held instanceof Effect.SavedRun saved) {
@@ -376,7 +398,9 @@ final class Participant {
         }
         pledges.release(share.holds);
         region.part.noteActivity();
-        acknowledge(round, share.prefix, routeBack);
+        if (!isDeferred) {
+            acknowledge.run();
+        }
         if (share.inherited) {
             recoveries.values().forEach(PledgeRecovery::askIfReady);
         }

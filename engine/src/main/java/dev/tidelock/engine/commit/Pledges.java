@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Lets a fragment vote before its share is saved, which takes its commit off a round's path. A port that a coordinator is
@@ -23,7 +24,8 @@ import java.util.Set;
  * early vote, and a later leader of this shard must get those back, by {@link PledgeRecovery}, before it uses the port.
  *
  * <p>So a pledge lasts only while a step is under way: while a round holds the port, which makes a later leader wait for that
- * coordinator anyway, or while a put is on its way to the coordinator that took the one before.
+ * coordinator anyway, or while a put is on its way to the coordinator that took the one before. It also lasts while a stream
+ * of {@link DeferredShares} flows.
  */
 final class Pledges {
     /** A stalled log must not leave the coordinator with more copies than one message can bring back. */
@@ -93,6 +95,7 @@ final class Pledges {
 
     private final Region region;
     private final Context context;
+    private final Predicate<LiveEnd> flowsAt;
     private final Map<LiveEnd, Pledge> latest = new HashMap<>(0);
     private final Set<Pledge> standing = new LinkedHashSet<>(0);
     private final List<PendingVote> pending = new ArrayList<>(0);
@@ -100,7 +103,9 @@ final class Pledges {
     private final Chore recheck;
     private long unsavedBytes;
 
-    Pledges(Region region) {
+    /** @param flowsAt whether a port has a stream of {@link DeferredShares} */
+    Pledges(Region region, Predicate<LiveEnd> flowsAt) {
+        this.flowsAt = flowsAt;
         this.region = region;
         this.context = region.context;
         this.review = new Chore(context.timers.afterMillis(PUT_PERIOD_MILLIS), this::review);
@@ -134,13 +139,22 @@ final class Pledges {
         return false;
     }
 
+    /** Whether a share at one port could be voted for now, with nothing more in the log. */
+    boolean covers(RoundId round, List<Hold> holds) {
+        Pledge pledge = latest.get(holds.getFirst().end());
+        return pledge != null
+                && pledge.chain.equals(Chain.of(round))
+                && pledge.isSaved()
+                && holds.stream().allMatch(Pledges::isKnownToCoordinator);
+    }
+
     /** A share has just been resolved. The pledges that nothing else needs end in the same record. */
     void release(List<Hold> holds) {
         for (Hold hold : holds) {
             Pledge pledge = hold.end().isHeld() ? null : latest.get(hold.end());
             if (pledge != null) {
                 pledge.fresh = pledge.port.kind() == End.Kind.PUT && pledge.port.first() != null;
-                if (!pledge.fresh) {
+                if (!pledge.fresh && !flowsAt.test(pledge.port)) {
                     pledge.end();
                 }
             }
@@ -188,7 +202,7 @@ final class Pledges {
     private void review() {
         pending.removeIf(this::tryToVote);
         for (Pledge pledge : List.copyOf(standing)) {
-            if (!pledge.fresh && !pledge.hasRound()) {
+            if (!pledge.fresh && !pledge.hasRound() && !flowsAt.test(pledge.port)) {
                 pledge.end();
                 pledge.port.onPut = null;
             }

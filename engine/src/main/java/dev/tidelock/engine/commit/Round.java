@@ -98,6 +98,9 @@ public final class Round {
     /** The shortest prefix that anyone has voted for. */
     int prefix = WHOLE;
 
+    /** Its participants may be slow to acknowledge it. See {@link DeferredShares}. */
+    boolean mayDefer;
+
     boolean open = true;
     boolean decided;
     boolean reservesRoom;
@@ -128,12 +131,12 @@ public final class Round {
         this.sight = new Sight(id, holds);
     }
 
-    boolean hasRoom(boolean onCredit) {
-        return open && stepsLeft(onCredit) > 0 && bytesLeft() > 0;
+    boolean hasRoom(int mostSteps) {
+        return open && stepsLeft(mostSteps) > 0 && bytesLeft() > 0;
     }
 
-    public int stepsLeft(boolean onCredit) {
-        return (onCredit ? LiveEnd.MOST_STEPS_ON_CREDIT : MOST_STEPS) - steps;
+    public int stepsLeft(int mostSteps) {
+        return Math.min(mostSteps, MOST_STEPS) - steps;
     }
 
     long bytesLeft() {
@@ -164,7 +167,7 @@ public final class Round {
         return holds.subList(committedHolds, Runs.past(holds, committedHolds));
     }
 
-    /** Whether the prefix has all of the run, and each own sink can take all its items in even turns. */
+    /** Whether the prefix has all of the run, and each own sink can take all its items in even turns. Like its single steps, it goes before the rounds that only count on those places. */
     boolean canCommitWhole(List<Hold> run) {
         Hold first = run.getFirst();
         long weight = 0;
@@ -176,7 +179,7 @@ public final class Round {
             if (hold.role() == Hold.Role.ROOM
                     && hold.end() instanceof OwnEnd sink
                     && (!sink.hasRoomFor(id)
-                            || sink.stepsInTurn() < hold.steps()
+                            || sink.stepsInTurn(0) < hold.steps()
                             || sink.runBytes() / run.size() < weight)) {
                 return false;
             }
@@ -296,7 +299,8 @@ public final class Round {
         singleHolds += hold.steps();
     }
 
-    Messages.Prepare close(boolean reliesOnBuffers, boolean traced) {
+    Messages.Prepare close(boolean reliesOnBuffers, boolean traced, boolean mayKeep) {
+        mayDefer = mayKeep && bytes > 0;
         open = false;
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + hold.steps()));
@@ -304,7 +308,7 @@ public final class Round {
         yetToVote.addAll(shares);
         long voteNanos = VoteTiming.usualNanos(shares);
         sinks.forEach(sink -> sink.voteNanos = voteNanos);
-        Messages.Prepare closed = requireNonNull(prepare).close(id, reliesOnBuffers, traced);
+        Messages.Prepare closed = requireNonNull(prepare).close(id, reliesOnBuffers, traced, mayDefer);
         // The round lives on until its decision, and the collector would copy all this meanwhile.
         prepare = null;
         return closed;

@@ -110,7 +110,7 @@ public record Hold(
         return bytes;
     }
 
-    boolean isUseOf(End.Kind kind) {
+    public boolean isUseOf(End.Kind kind) {
         return role == Role.USE && end.kind() == kind;
     }
 

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * behind it must fail too, so the end is broken, and admits nobody, until the last has let go.
  */
 public abstract class LiveEnd {
-    /** A round that waits for places must be short, or they could never all be free at once. */
-    public static final int MOST_STEPS_ON_CREDIT = 64;
+    /** What {@link #mostStepsOnCredit} is at least. */
+    protected static final int STEPS_ON_CREDIT = 64;
 
     public final End definition;
     public final Region region;
@@ -270,6 +270,11 @@ public abstract class LiveEnd {
     /** Whether rounds count on all the places that are free. */
     public boolean isOverbooked() {
         return free <= reserved && expectedRoom() > 0;
+    }
+
+    /** A round that waits for places here must be short, or they could never all be free at once. */
+    public int mostStepsOnCredit() {
+        return STEPS_ON_CREDIT;
     }
 
     /** How many more steps can reserve room here on the same terms: on places that are free, or else on credit. */

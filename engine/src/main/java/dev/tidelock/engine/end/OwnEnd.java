@@ -190,11 +190,11 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     /**
-     * For how many steps its free lanes would take turns in their present order, and leave the places that rounds count on. It may be too
-     * few, if each would not get two.
+     * For how many steps its free lanes would take turns in their present order, and leave so many places. It may be too few, if each
+     * would not get two.
      */
-    public long stepsInTurn() {
-        long steps = freeLanes == 0 || freeLanes > MOST_LANES_IN_TURN ? 0 : free - reserved;
+    public long stepsInTurn(long placesLeft) {
+        long steps = freeLanes == 0 || freeLanes > MOST_LANES_IN_TURN ? 0 : free - placesLeft;
         int turn = 0;
         for (Lane lane = first(); lane != null && steps > 0; lane = lane.next) {
             long most = Math.min(lane.free(), Integer.MAX_VALUE) * freeLanes + turn++;

@@ -150,13 +150,14 @@ final class Planner {
     /** As {@link #fire}, for a step that needs a round. */
     private int join(View view, boolean crossesCut, int mostSteps) {
         Step step = view.finder.step;
-        boolean onCredit = false;
+        int roundSteps = Integer.MAX_VALUE;
         for (int index = 0; index < step.size(); index++) {
-            onCredit |= view.end(step.involved(index)).isOverbooked();
+            LiveEnd end = view.end(step.involved(index));
+            roundSteps = end.isOverbooked() ? Math.min(roundSteps, end.mostStepsOnCredit()) : roundSteps;
         }
-        Round round = chooseRound(view, onCredit);
+        Round round = chooseRound(view, roundSteps);
         List<Value> run =
-                RunFinder.toJoin(view, Math.min(mostSteps, round.stepsLeft(onCredit)), coordinator.bytesLeft(round));
+                RunFinder.toJoin(view, Math.min(mostSteps, round.stepsLeft(roundSteps)), coordinator.bytesLeft(round));
         int steps = Math.max(1, run.size());
         long stepId = context.journal.newStepIds(steps, crossesCut);
         for (int use = 0; use < step.uses(); use++) {
@@ -220,7 +221,7 @@ final class Planner {
         return Hold.use(end, lane, place, stepId, value, step.refusal());
     }
 
-    private Round chooseRound(View view, boolean onCredit) {
+    private Round chooseRound(View view, int roundSteps) {
         Step step = view.finder.step;
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
@@ -235,6 +236,6 @@ final class Planner {
             latestHolder =
                     Math.max(latestHolder, coordinator.earliestRoundAt(view.end(step.end(use)), mayRelyOnAbsence));
         }
-        return coordinator.roundFor(involved, latestHolder, onCredit);
+        return coordinator.roundFor(involved, latestHolder, roundSteps);
     }
 }

@@ -60,7 +60,7 @@ final class RunFinder {
                 // With a join, the item that a step uncovers at one writer could enable a rival before the next
                 // writer's turn.
                 boolean mayEnableRival = end.kind().source() && end.freeLanes > 1 && view.automaton.hasJoins();
-                steps = mayEnableRival ? 1 : Math.min(steps, own.stepsInTurn());
+                steps = mayEnableRival ? 1 : Math.min(steps, own.stepsInTurn(own.reserved));
             } else {
                 steps = Math.min(steps, lane == null ? 1 : lane.freeInARow());
             }

@@ -200,7 +200,7 @@ public final class Budget {
     }
 
     /** So little is used that no pool can be short, which spares puts and takes all further arithmetic. */
-    boolean isAmple() {
+    public boolean isAmple() {
         return whole.usedBytes() < limitBytes / 4;
     }
 

@@ -15,7 +15,9 @@ import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.engine.turn.Firing;
 import dev.tidelock.model.End;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,10 @@ public final class LivePart {
     public final BacklogQuota backlog;
     public final Tracers tracers;
     public final Revisions revisions;
+
+    /** Those that keep effects from the log, and so must see each that would overtake them. */
+    public final List<Consumer<Effect>> beforeWrites = new ArrayList<>(0);
+
     public final long inputPorts;
     public long waitingBytes;
     public long keptBytes;
@@ -137,6 +143,10 @@ public final class LivePart {
     public void write(Effect effect) {
         checkState(!removed, "%s changes a part that is gone", effect);
         noteNews();
+        // Each may remove itself.
+        for (int index = beforeWrites.size() - 1; index >= 0; index--) {
+            beforeWrites.get(index).accept(effect);
+        }
         context.journal.write(store, effect);
         if (tap != null) {
             tap.accept(effect);
@@ -170,6 +180,16 @@ public final class LivePart {
         if (changedEnd >= 0) {
             changedInRecord[changedEnd] = context.openRecord();
         }
+    }
+
+    /** Applies an effect that is saved elsewhere. The caller must see to the log, by joining {@link #beforeWrites}. */
+    public void writeUnlogged(Effect effect) {
+        noteNews();
+        store.applyUnlogged(effect);
+        if (tap != null) {
+            tap.accept(effect);
+        }
+        revisions.noteStep();
     }
 
     /** Something has happened that its report may show. */

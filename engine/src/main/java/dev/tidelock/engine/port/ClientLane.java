@@ -450,6 +450,11 @@ public final class ClientLane extends Lane {
         }
     }
 
+    /** See {@link dev.tidelock.engine.Caller#unlogged}. */
+    public void noteUnlogged() {
+        sessions.forEach(PortSession::noteUnlogged);
+    }
+
     /** Answers an operation that the ledger has just settled. */
     void settled(long seq, Effect.Use outcome, boolean durable) {
         List<PortSession> listeners = waiting.listeners(seq);

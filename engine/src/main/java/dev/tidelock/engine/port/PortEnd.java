@@ -146,7 +146,7 @@ public final class PortEnd extends OwnEnd {
         region.part.waitingBytes += moreBytes;
     }
 
-    boolean savesRequests() {
+    public boolean savesRequests() {
         return savesForSuccessor || canBeReason();
     }
 

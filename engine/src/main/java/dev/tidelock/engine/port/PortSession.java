@@ -582,6 +582,12 @@ public final class PortSession implements Session {
         }
     }
 
+    void noteUnlogged() {
+        if (caller != null) {
+            caller.unlogged();
+        }
+    }
+
     boolean isCongested() {
         return caller != null && caller.isCongested();
     }

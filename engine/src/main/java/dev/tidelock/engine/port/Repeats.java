@@ -126,6 +126,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void unlogged() {
+        caller.unlogged();
+    }
+
+    @Override
     public boolean isCongested() {
         return !queue.isEmpty() || caller.isCongested();
     }

@@ -150,6 +150,9 @@ public sealed interface Effect {
 
     record Done(int end, int lane, long seq) implements Effect {}
 
+    /** Rounds that this log never had have settled the client's takes up to that one, and it is done with them all. */
+    record SkipTakes(int end, int lane, long seq) implements Effect {}
+
     /** Saves a client's requests from {@code firstSeq} to {@code lastSeq}, in place of any that were saved there. */
     record Await(int end, int lane, long firstSeq, long lastSeq, Terms terms) implements Effect {}
 

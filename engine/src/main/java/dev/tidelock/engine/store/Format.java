@@ -90,6 +90,7 @@ public final class Format {
     static final int AWAITED = 105;
     static final int PARKED = 106;
     static final int KEEP_EXPIRIES = 107;
+    static final int SKIP_TAKES = 148;
     static final int TAKE_QUEUED = 112;
     static final int RETIRE = 164;
     static final int NAMES_RUN = 165;

@@ -458,6 +458,13 @@ public final class Ledger {
         dropLooseThrough(lastSeq);
     }
 
+    void skipThrough(long lastSeq) {
+        checkState(lastSeq >= nextSeq, "operation %s is settled already", lastSeq);
+        forgetThrough(nextSeq - 1);
+        done = lastSeq;
+        advance(Math.toIntExact(lastSeq + 1 - nextSeq));
+    }
+
     private void dropLooseThrough(long lastSeq) {
         checkState(lastSeq < nextSeq, "done %s passes the unsettled operation %s", lastSeq, nextSeq);
         sharing.interrupt();

@@ -260,6 +260,12 @@ public final class PartStore {
         return mark == null || round.isAfter(mark);
     }
 
+    /** For a leader's effect that joins the log later, or never. */
+    public void applyUnlogged(Effect effect) {
+        interruptSharing();
+        apply(effect);
+    }
+
     void apply(Effect effect) {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
@@ -277,6 +283,8 @@ public final class PartStore {
             case Effect.Steps counted -> steps = counted.count();
             case Effect.Returns _ -> {}
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
+            case Effect.SkipTakes skip ->
+                ends.get(skip.end()).ledger(skip.lane()).skipThrough(skip.seq());
             case Effect.SealOutcomes seal ->
                 ends.get(seal.end()).ledger(seal.lane()).seal(seal.count(), seal.chunk());
             case Effect.AppendOutcomes run ->

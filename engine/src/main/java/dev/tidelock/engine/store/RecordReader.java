@@ -128,6 +128,7 @@ public final class RecordReader {
             case Format.STEPS -> new Effect.Steps(number());
             case Format.RETURNS -> new Effect.Returns(small() != 0);
             case Format.DONE -> new Effect.Done(end(), small(), number());
+            case Format.SKIP_TAKES -> new Effect.SkipTakes(end(), small(), number());
             case Format.AWAIT, Format.AWAIT_WITH_TOKEN, Format.AWAIT_WITH_OPTIONS ->
                 new Effect.Await(end(), small(), number(), number(), terms(tag));
             case Format.SINCE, Format.SINCE_ARRIVAL ->

@@ -140,6 +140,7 @@ public final class RecordWriter {
             case Effect.Time time -> numbers(Format.TIME, time.nanos());
             case Effect.TimeOfDay time -> numbers(Format.TIME_OF_DAY, time.epochMillis());
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
+            case Effect.SkipTakes skip -> numbers(Format.SKIP_TAKES, skip.end(), skip.lane(), skip.seq());
             case Effect.Await await -> await(await);
             case Effect.Since since -> {
                 numbers(since.onArrival() ? Format.SINCE_ARRIVAL : Format.SINCE, since.end(), since.lane());

@@ -5,6 +5,7 @@ import dev.tidelock.engine.store.Concatenation;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.HeapPlace;
+import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Store;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
     /** A turn stops firing here, so that one record stays small and new requests are heard. */
     private static final int RECORD_BYTES = 4 << 20;
+
+    /** A reference takes about a quarter of this. */
+    private static final int LEAST_RECALLED_BYTES = 32;
 
     private static final long STEPS_RESERVED_AT_ONCE = 1 << 20;
 
@@ -89,15 +93,20 @@ public final class Journal {
 
     public void write(PartStore part, Effect effect) {
         select(part);
-        if (!part.keyed().isEmpty()) {
-            switch (effect) {
-                case Effect.Use use -> recallLeaving(part, use.end(), 1);
-                case Effect.Run run
-                when run.source() != null -> recallLeaving(part, run.source().end(), run.count());
-                default -> {}
-            }
+        switch (effect) {
+            case Effect.Use use -> recallLeaving(part, use.end(), 1);
+            case Effect.Run run
+            when run.source() != null -> recallLeaving(part, run.source().end(), run.count());
+            default -> {}
         }
         write(effect);
+    }
+
+    /** Adds to the record what the leader's state has already. */
+    public void log(PartStore part, Effect applied) {
+        select(part);
+        record.write(applied);
+        effects.add(applied);
     }
 
     /** Spares the record the bytes of a value that every copy has there. */
@@ -119,12 +128,18 @@ public final class Journal {
         return record.concatenate(pieces);
     }
 
+    /** So a buffer's item is logged once, however many records lie between its coming and its going. */
     private void recallLeaving(PartStore part, int end, int count) {
         EndStore source = part.ends().get(end);
-        for (int item = 0;
-                item < count && source.keyed() != null && source.end().kind() == End.Kind.POP;
-                item++) {
-            recall(part, source, source.items().start() + item);
+        if (source.end().kind() != End.Kind.POP) {
+            return;
+        }
+        Items items = source.items();
+        for (long index = items.start(); index < items.start() + count; index++) {
+            if (items.firstLooseFrom(index) == index
+                    && (source.keyed() != null || items.at(index).size() >= LEAST_RECALLED_BYTES)) {
+                record.recall(items.at(index), new HeapPlace(end, index, HeapPlace.QUEUED));
+            }
         }
     }
 

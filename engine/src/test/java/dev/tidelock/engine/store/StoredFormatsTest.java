@@ -159,6 +159,7 @@ class StoredFormatsTest {
                                 new Effect.AddExtent(1, 7, 90, 4, 400, 8),
                                 new Effect.JoinExtents(1, 7, 90, 2, 600),
                                 new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
+                                new Effect.SkipTakes(1, 2, 300),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2),
                                 new Effect.NamesRun(1, 5, ChunkFormat.describe(List.of(), new byte[1]), Samples.BYTES),
                                 new Effect.NamesRun(1, 6, ChunkFormat.describe(List.of(), new byte[1]), null),

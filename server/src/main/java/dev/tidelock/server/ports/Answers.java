@@ -168,6 +168,11 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void unlogged() {
+        completions.markUnlogged();
+    }
+
+    @Override
     public void refused(long seq, String reason) {
         outcomes.refused().inc();
         notCompleted(seq, reason, NotCompleted.newBuilder().setRefused(reason));

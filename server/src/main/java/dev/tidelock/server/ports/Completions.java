@@ -41,6 +41,7 @@ public final class Completions {
     private int itemBytes;
     private long lowestSeq = Long.MAX_VALUE;
     private long highestSeq;
+    private boolean unlogged;
 
     public Completions() {
         this(SPARE_CAPACITY);
@@ -53,6 +54,15 @@ public final class Completions {
     /** Empty ones for the same stream's next response, which is likely to be as large. */
     public Completions next() {
         return new Completions(SPARE_CAPACITY + Math.min(MOST_FIRST_CAPACITY, count + count / 4));
+    }
+
+    public void markUnlogged() {
+        unlogged = true;
+    }
+
+    /** See {@link dev.tidelock.engine.Caller#unlogged}. */
+    public boolean isUnlogged() {
+        return unlogged;
     }
 
     /** {@code item} is null for a put. */

@@ -114,6 +114,11 @@ public final class ReaderRelief {
         if (response.rest().hasOpened()) {
             firstNewSeq = response.rest().getOpened().getNextSeq();
         }
+        if (completions.isUnlogged()) {
+            // No follower has these items, and the leader sends none of them to followers either.
+            endFeed(false, nowNanos);
+            restEndsNanos = Math.max(restEndsNanos, nowNanos + STEADY_NANOS);
+        }
         Unconfirmed fed = unconfirmed;
         if (fed != null
                 && (response.rest().getNotCompletedCount() > 0

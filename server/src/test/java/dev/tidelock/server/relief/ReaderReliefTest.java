@@ -37,6 +37,7 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     private long answered;
     private boolean reserved;
     private boolean backedUp;
+    private boolean unlogged;
     private int announcements;
 
     @Test
@@ -58,6 +59,16 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         assertThat(offeredAtMillis).hasSize(1);
         flow(3_000, 400, 30);
         assertThat(reserved).isFalse();
+        assertEachItemReachedWithin(100);
+    }
+
+    @Test
+    void itemsThatNoFollowerHasEndTheFeedAtOnce() {
+        flow(1_000, HEAVY, 30);
+        unlogged = true;
+        flow(20_000, HEAVY, SILENT);
+        assertThat(reserved).isFalse();
+        assertThat(offeredAtMillis).hasSize(1);
         assertEachItemReachedWithin(100);
     }
 
@@ -234,8 +245,11 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
                 .build();
     }
 
-    private static PortResponse item(long seq, int bytes) {
+    private PortResponse item(long seq, int bytes) {
         var completions = new Completions();
+        if (unlogged) {
+            completions.markUnlogged();
+        }
         completions.add(seq, seq, false, new Value(ByteString.copyFrom(new byte[bytes]), true));
         return new PortResponse(completions, Response.getDefaultInstance());
     }

@@ -224,6 +224,12 @@ final class Auditor {
                     settle(end, use, end.ledger(use.lane()).nextSeq());
                 }
             }
+            case Effect.SkipTakes skip -> {
+                var ledger = part.ends().get(skip.end()).ledger(skip.lane());
+                for (long seq = ledger.nextSeq(); seq <= skip.seq(); seq++) {
+                    checkState(settlement(ledger.client(), seq) != null, "%s passes %s, which no log has", skip, seq);
+                }
+            }
             case Effect.TakeSealed take ->
                 check(
                         part,

@@ -59,6 +59,7 @@ final class Leadership {
         long slowestNanos = !world.pace.steady() && random.nextInt(4) == 0 ? 3 * Clock.MILLISECOND : 1000;
         this.machine = new Machine(clock::nanos, () -> random.nextLong(slowestNanos), turnNanos, this::runAside);
         machine.chunks = world.disk.connect(answer -> input(_ -> answer.run()));
+        machine.streamBytes = shard.id % 4 == 3 ? machine.streamBytes : 1;
         engine.attach(machine);
         wakeAt(clock.nanos());
     }
@@ -245,7 +246,9 @@ final class Leadership {
             pass(() -> Moments.ofRecord(record, Moments.Fate.LOST), () -> random.nextInt(uncommitted.size()));
             pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED_UNHEARD), uncommitted::size);
             if (random.nextInt(TURNS_BETWEEN_COMPARISONS) == 0) {
-                engine.admin().report().forEach(this::compareWithFollower);
+                if (!defersShares()) {
+                    engine.admin().report().forEach(this::compareWithFollower);
+                }
                 compareSample();
             }
         }
@@ -257,6 +260,13 @@ final class Leadership {
             world.network.send(shard.id, frame);
             pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
         }
+    }
+
+    /** Its state is then ahead of all that it has logged. */
+    private boolean defersShares() {
+        Map<String, Long> counts = counters();
+        return counts.getOrDefault("deferred_shares", 0L)
+                > counts.getOrDefault("skipped_shares", 0L) + counts.getOrDefault("late_shares", 0L);
     }
 
     private void compareSample() {

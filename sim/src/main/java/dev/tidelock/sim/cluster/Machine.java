@@ -25,6 +25,7 @@ final class Machine implements Host, Door {
     };
 
     int level = Host.super.level();
+    long streamBytes = Host.super.streamBytes();
     long recovery;
     long revokedToken;
     long openNanos = Long.MAX_VALUE;
@@ -45,6 +46,11 @@ final class Machine implements Host, Door {
     @Override
     public int level() {
         return level;
+    }
+
+    @Override
+    public long streamBytes() {
+        return streamBytes;
     }
 
     @Override

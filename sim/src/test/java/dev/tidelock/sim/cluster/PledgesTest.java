@@ -200,6 +200,7 @@ class PledgesTest {
         }
         cluster.run(10, () -> in.put(Service.item(0)));
         cluster.host(READER).stalled = true;
+        cluster.host(READER).machine.streamBytes = Long.MAX_VALUE;
 
         cluster.run(20, () -> in.put(large));
         cluster.run(500);

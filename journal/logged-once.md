@@ -1,0 +1,65 @@
+# A cut item, logged once
+
+**Problem.** A `clearance` item was logged by three shards, so nine disks wrote it, and it crossed between servers eight times. `hot-cut` stopped at 200,000 puts a second
+with 5.9 KB to disk for each. Quaymark at 650,000 wrote 1.7 GB a second, and a write took 1.5 ms. On a worse host the disk gave out below 1.2 GB.
+
+## Options
+
+Only the last was built.
+
+| Design | Writes; crossings | Why not |
+|---|---|---|
+| One log for each server, with an item's bytes shared between groups | 3; 2 to 8 | It gains only where a region's shards have their copies on the same three servers, so placement would have to change too. Seals, damage and setting a copy aside all go by folder. |
+| A share refers to the coordinator's log for good | 3; 4 | A participant could not be restored, moved or recovered by itself. |
+| Log the share at once with placeholders, and fill them in if no `done` comes | 3; 4 | Every reader of a ledger would have to know of placeholders: repeats, feeds, snapshots, moves and backups. |
+| Defer the share and the `done`s too | 3; 4 | It would serve ports with several readers. But a leader could then tell a client of a `done` that no log has. |
+| **Defer the share until the reader's `done`** | 3; 4 | Chosen: [the rules](../docs/internals/deferred-shares.md). |
+
+[Runs of steps](runs-of-steps.md#5-fewer-bytes-and-fsyncs) rejected the second design, and went on to the first. What it missed is that the reference is needed for some
+20 ms only, and that early votes already had it, with its recovery and its model. No new state can be seen in any log, snapshot or backup, and Raft and its storage are untouched.
+
+## What each change gains
+
+Three changes landed together. Bytes are those of records, for a put to `hot-cut`, from single runs of `benchmarks/cost` on four shared cores unless a row says otherwise.
+
+| Change, added up | Figure | Before | After |
+|---|---|---|---|
+| Deferred shares | Bytes logged, in `benchmarks/engine` | 1,620, [measured earlier](runs-of-steps.md#figures) | 530 |
+| An item that leaves a buffer in a later record is logged as a reference | Bytes logged | 722, at 40,000 | 620, at 55,000 |
+| A round's run may use the places that later rounds count on | Steps in runs, near the peak on 32 cores | 51% | 100% |
+| A round on credit may have an eighth of its buffer's places, in place of 64 | Steps in a round, in the same runs | 65 | 114 |
+
+The last two came from a profile of the overloaded coordinator, in which committing single steps was a fifth of the engines' time. Once a buffer is overbooked, the places that rounds count on exceed the free ones.
+The test for committing a run whole subtracted them, as it must for a near run, and so split every run just when the load was highest. The single steps then took those places anyway.
+
+On 32 cores, with 3b32bd2f and the changes in turn. Quaymark had 20 s of warm-up and 12 s measured, and `hot-cut` 11 and 11. The host took under one core. No run had a violation.
+
+| Workload | Build | Completed | p99, ms | Servers, µs a put | To disk, bytes | Sent, bytes |
+|---|---|---|---|---|---|---|
+| `hot-cut` at 250,000 | Before | 200,000; 203,000 | 3,752; 3,867 | 23.9; 23.7 | 5,886; 5,917 | 6,716; 6,740 |
+| | After | All | 28; 28 | 15.1; 14.5 | 1,712; 1,711 | 4,182; 4,184 |
+| `hot-cut` at 350,000 | After | All | 38 | 13.0 | 1,740 | 4,188 |
+| Quaymark at 550,000 | Before | All | 120 | 27.9 | 2,558 | 3,458 |
+| | After | All | 123 | 28.1 | 1,759 | 2,966 |
+| Quaymark at 650,000 | Before | All | 171 | 25.4 | 2,648 | 3,516 |
+| | After | All | 938; 107 | 23.9; 24.6 | 1,764; 1,746 | 2,998; 2,969 |
+
+The floor on disk is 1,536. Quaymark's processor time hardly fell, since its servers spent the disk's time on twice as many fsyncs.
+
+## What it costs
+
+- A port whose shard fails over within 200 ms of a fast stream is in doubt until its coordinator answers. Under load it always was.
+- That new leader fetches the unconfirmed items, up to 3 MiB and the rounds in flight.
+- A port with several readers, and a fragment with several ports in one step, gain nothing.
+- The coordinator's leader still sends each item four times: to two followers and two participants.
+
+## What went wrong
+
+The first version bounded deferred shares only at the coordinator, at 16 MiB. `MemoryTest` showed that they could then all join one record of 20 MiB.
+
+## What was run
+
+| Run | Result |
+|---|---|
+| `sim/seeds straight`, 4,500 seeds | None fails. 39,251 shares were deferred: 17,331 skipped, 21,238 logged late, and the rest lost with their leaders. |
+| `mixed`, 1,500; `polled`, 1,000 | One `polled` seed fails, and does so without these changes too. 1,513 shares were deferred. |
