@@ -23,7 +23,9 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
     static List<KeyedPorts> all(Wiring wiring) {
         List<KeyedPorts> all = new ArrayList<>();
         for (int channel = 0; channel < wiring.channelCount(); channel++) {
-            if (wiring.primitive(channel) instanceof Primitive.Keyed definition && !definition.servesByName()) {
+            if (wiring.primitive(channel) instanceof Primitive.Keyed definition
+                    && !definition.servesByName()
+                    && !isBehindStamp(wiring, channel)) {
                 KeyedPorts ports = new KeyedPorts(definition, ArrayListMultimap.create(), new TreeMap<>());
                 int[] inputs = wiring.inputs(channel);
                 ports.countedInputs().forEach(input -> ports.findSources(wiring, wiring.wire(inputs[input])));
@@ -32,6 +34,14 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
             }
         }
         return all;
+    }
+
+    /** Its items are then those of calls, which their callers check. */
+    private static boolean isBehindStamp(Wiring wiring, int channel) {
+        return wiring.upstream(wiring.node(wiring.inputs(channel)[0]), _ -> true).stream()
+                .flatMap(node -> Arrays.stream(wiring.writers(node)))
+                .map(writer -> wiring.wire(writer).channel())
+                .anyMatch(before -> before != Wiring.NONE && wiring.primitive(before) instanceof Primitive.Stamp);
     }
 
     /** Whether every end has ports. */
