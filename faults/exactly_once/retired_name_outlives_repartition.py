@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Another count of partitions must treat a name that has retired to disk like any other.
 
 So many writers put once and say `done` that the first of them retire. After the change, a new put without a generation
