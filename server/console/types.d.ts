@@ -52,6 +52,23 @@ interface Backlog {
   oldestMs: number;
   growthPerSecond: number | null;
   limit: "places" | "memory" | "max-bytes" | "disk" | null;
+  laggard?: Subscriber;
+}
+
+interface LogStatus {
+  oldest: number;
+  next: number;
+  subscribers: number;
+  slowest: Subscriber[];
+}
+
+interface Subscriber {
+  client: string;
+  lag: number;
+  lagMs: number;
+  throwaway: boolean;
+  where?: string;
+  lastFailure?: string;
 }
 
 interface Top {
@@ -149,6 +166,7 @@ interface BufferContent {
   fill: number | null;
   capacity: number;
   itemsInGroups?: number;
+  log?: LogStatus;
   items: Item[];
 }
 

@@ -26,7 +26,7 @@ export function backlogCard(connectors, named) {
     "backlogs",
     all,
     LISTED,
-    ({ connector, buffer, items, bytes, oldestMs, growthPerSecond, limit }) => {
+    ({ connector, buffer, items, bytes, oldestMs, growthPerSecond, limit, laggard }) => {
       const link = make("a", "", `${named ? `${connector}: ` : ""}${buffer.replace("->", " → ")}`);
       link.href = addressOf(connector, { kind: "buffer", name: buffer });
       const facts = [counted(items, "item"), size(bytes), `oldest ${age(oldestMs)}`, trend(growthPerSecond)];
@@ -35,6 +35,7 @@ export function backlogCard(connectors, named) {
         "backlog",
         keyed(link.href, link),
         make("span", "quiet", facts.join(" · ")),
+        laggard !== undefined && make("span", "quiet", `${laggard.client} is ${counted(laggard.lag, "item")} behind.`),
         limit !== null && make("span", "warn", `Writers wait: ${LIMITS[limit]}.`),
       );
     },
@@ -54,7 +55,7 @@ function size(bytes) {
 }
 
 /** @param {number} ms */
-function age(ms) {
+export function age(ms) {
   const [days, hours, minutes, seconds] = [86_400, 3600, 60, 1].map((unit) => Math.floor(ms / 1000 / unit));
   if (days > 0) return `${days}d ${hours % 24}h`;
   if (hours > 0) return `${hours}h ${minutes % 60}m`;

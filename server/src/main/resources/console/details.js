@@ -1,7 +1,8 @@
 // What the panel says of the port or buffer that is chosen.
 
 import { call } from "./api.js";
-import { counted, figure, firstRows, make, moreButton, rowLimit } from "./dom.js";
+import { age } from "./backlogs.js";
+import { button, counted, figure, firstRows, keyed, make, moreButton, rowLimit } from "./dom.js";
 
 const LISTED_ITEMS = 20;
 /** The most that `inspect` lists. */
@@ -48,6 +49,9 @@ export async function bufferDetail(connector, buffer) {
     return deadLetters(connector, inspection);
   }
   const content = [...inspection.buffers, ...inspection.cells].find((candidate) => candidate.name === buffer);
+  if (content?.log) {
+    return logDetail(connector, inspection, content, content.log);
+  }
   if (content) {
     return items(inspection, content);
   }
@@ -57,6 +61,57 @@ export async function bufferDetail(connector, buffer) {
   return inspection.unreachable.length > 0
     ? silence(inspection)
     : [make("p", "quiet", "The cell is empty, or holds what it began with.")];
+}
+
+/** By connector and log, the offset from which its items are shown. @type {Map<string, number>} */
+const pagesFrom = new Map();
+
+/**
+ * @param {string} connector
+ * @param {Inspection} inspection
+ * @param {BufferContent} content
+ * @param {LogStatus} log
+ */
+async function logDetail(connector, inspection, content, log) {
+  const place = `${connector}/${content.name}`;
+  const from = Math.max(log.oldest, pagesFrom.get(place) ?? 0);
+  const paged =
+    from === log.oldest
+      ? inspection
+      : await call("inspect", { connector, limit: LISTED_ITEMS, asText: true, key: `${from}` });
+  const page = paged.buffers.find((buffer) => buffer.name === content.name)?.items.slice(0, LISTED_ITEMS) ?? [];
+  /** @type {(label: string, offset: number) => HTMLElement} */
+  const turn = (label, offset) =>
+    keyed(
+      `${label} ${offset}`,
+      button("", () => pagesFrom.set(place, Math.max(0, offset)), label),
+    );
+  return [
+    make("h3", "", counted(log.subscribers, "subscriber")),
+    ...firstRows("subscribers", log.slowest, LISTED_ITEMS, subscriberRow),
+    make("h3", "", log.oldest === log.next ? `Empty; the next offset is ${log.next}` : `Offsets ${log.oldest} to ${log.next - 1}`),
+    make(
+      "div",
+      "row",
+      turn("Oldest", 0),
+      turn("Earlier", from - LISTED_ITEMS),
+      turn("Later", Math.min(from + LISTED_ITEMS, log.next - 1)),
+      turn("Newest", log.next - LISTED_ITEMS),
+    ),
+    ...page.flatMap(item),
+  ];
+}
+
+/** @param {Subscriber} subscriber */
+function subscriberRow({ client, lag, lagMs, throwaway, where, lastFailure }) {
+  const facts = [lag === 0 ? "up to date" : `${counted(lag, "item")} and ${age(lagMs)} behind`, throwaway && "throwaway", where];
+  return make(
+    "div",
+    "backlog",
+    make("span", "name", client),
+    make("span", "quiet", facts.filter(Boolean).join(" · ")),
+    lastFailure !== undefined && make("span", "warn", lastFailure),
+  );
 }
 
 function itemLimit() {

@@ -45,6 +45,11 @@ public sealed interface Outcome {
         public Refused(long seq, String reason) {
             this(seq, reason, 0);
         }
+
+        /** Whether a subscriber's filter has failed on an item, which this refusal takes the place of. */
+        public boolean passedAnItem() {
+            return reason.startsWith("the filter failed at offset ");
+        }
     }
 
     /** The timeout passed while the cluster could not be asked or the step was in doubt. It may yet complete. */

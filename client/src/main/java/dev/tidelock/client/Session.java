@@ -84,6 +84,7 @@ final class Session implements Link.Listener {
     private boolean hasTimeouts;
     private boolean cancelWanted;
     private boolean forgetSent;
+    private boolean erasing;
     /** A new stream gets a request even if it is empty, since a change waits for that. */
     private boolean checkInDue;
     /** Whether it was closed before any caller had it. */
@@ -105,6 +106,7 @@ final class Session implements Link.Listener {
             boolean puts,
             long partitionEpoch,
             boolean patient,
+            @Nullable Seek seek,
             Consumer<Session> onEnd) {
         this.servers = servers;
         this.port = port;
@@ -128,10 +130,14 @@ final class Session implements Link.Listener {
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
                 .setStay(options.stays())
                 .setEphemeral(options.expires())
+                .setThrowaway(!puts && options.forgetOnClose())
                 .setConfirm(!puts && options.confirms())
                 .setNear(servers.options().addresses().get(0));
         if (resumes()) {
             open.setIsPutPort(puts);
+        }
+        if (seek != null) {
+            open.getSeekBuilder().setTo(seek.to()).setWhere(seek.where()).setAcknowledge(true);
         }
         link = new Link(servers, open.build(), this);
     }
@@ -599,10 +605,23 @@ final class Session implements Link.Listener {
         return Math.max(releasedByCaller, options.shared() ? 0 : Math.min(through, putters.heardThrough()));
     }
 
+    /** Closes a session that has made no call, and erases its name whatever that keeps. It fails unless the cluster has confirmed that. */
+    CompletableFuture<Void> erase() {
+        synchronized (this) {
+            erasing = true;
+        }
+        return close().thenCompose(nothing -> ended()).thenAccept(error -> {
+            if (error.code() != Code.FORGOTTEN) {
+                throw new TidelockException(
+                        Code.UNREACHABLE, options.client() + " may not have been erased from " + port);
+            }
+        });
+    }
+
     /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
     private boolean mayForget() {
         boolean stoppedAtGap = puts && answers.gapError() != null && window.unsettled() == 0 && done.isSaved();
-        return options.forgetOnClose() && !calledOff && (window.first() == window.next() || stoppedAtGap);
+        return (options.forgetOnClose() || erasing) && !calledOff && (window.first() == window.next() || stoppedAtGap);
     }
 
     /**

@@ -230,7 +230,7 @@ final class Takers implements Answers.Listener {
         starter.unanswered--;
         if (word instanceof Outcome.Completed item) {
             handOver(item);
-        } else if (word instanceof Outcome.Refused && seq < ownFromSeq) {
+        } else if (word instanceof Outcome.Refused refused && seq < ownFromSeq && !refused.passedAnItem()) {
             skipping = true;
         } else if (awaited) {
             tell(starter, word);

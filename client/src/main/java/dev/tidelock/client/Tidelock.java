@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a cluster, safe to use from any thread. It dials servers as its sessions need them.
@@ -58,7 +59,7 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public PortWriter writer(String port, SessionOptions options) {
-        return new PortWriter(open(port, options, true));
+        return new PortWriter(open(port, options, true, null));
     }
 
     public CompletableFuture<PortWriter> writerAsync(String port, SessionOptions options) {
@@ -76,7 +77,7 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public PortReader reader(String port, SessionOptions options) {
-        return new PortReader(open(port, options, false));
+        return new PortReader(open(port, options, false, null));
     }
 
     public CompletableFuture<PortReader> readerAsync(String port, SessionOptions options) {
@@ -136,6 +137,47 @@ public final class Tidelock implements AutoCloseable {
         }
     }
 
+    /**
+     * Sets the cursor and the filter of a subscriber at a log's port, in each partition. It ends the name's sessions, and drops
+     * the items that they had not acknowledged. So the name's next reader begins with the item that was sought.
+     *
+     * @throws TidelockException with {@code GONE} if that is no longer kept. Other partitions may have moved.
+     */
+    public List<Seek.Position> seek(String port, String client, Seek seek) {
+        return atEachPartition(
+                port,
+                client,
+                seek,
+                session -> CompletableFuture.completedFuture(new Seek.Position(
+                        session.partition, offsetOf(session), session.atOpen().getNextSeq())));
+    }
+
+    /** Erases a reader's name from a port, with the items that it has not acknowledged. A log then keeps nothing more for it. */
+    public void forget(String port, String client) {
+        var unused =
+                atEachPartition(port, client, null, session -> session.erase().thenApply(nothing -> session));
+    }
+
+    private static long offsetOf(Session session) {
+        if (!session.atOpen().hasOffset()) {
+            throw new TidelockException(TidelockException.Code.BAD_REQUEST, "a seek needs servers of release 0.6.0");
+        }
+        return session.atOpen().getOffset();
+    }
+
+    private <T> List<T> atEachPartition(
+            String port, String client, @Nullable Seek seek, Function<Session, CompletableFuture<T>> action) {
+        Partitions opened = open(port, SessionOptions.named(client), false, seek);
+        try {
+            return opened.all.stream()
+                    .map(partition -> Futures.await(
+                            action.apply(opened.await(partition.index).only())))
+                    .toList();
+        } finally {
+            Futures.await(opened.close());
+        }
+    }
+
     public AdminClient admin() {
         return new AdminClient(servers);
     }
@@ -175,9 +217,9 @@ public final class Tidelock implements AutoCloseable {
         return CompletableFuture.allOf(closing).whenCompleteAsync((nothing, error) -> servers.close(), executor());
     }
 
-    private Partitions open(String port, SessionOptions options, boolean puts) {
+    private Partitions open(String port, SessionOptions options, boolean puts, @Nullable Seek seek) {
         Loop.refuseToBlock();
-        Opening opening = startOpening(port, options, puts);
+        Opening opening = startOpening(port, options, puts, seek);
         try {
             return Futures.await(opening.result);
         } catch (TidelockException e) {
@@ -188,7 +230,7 @@ public final class Tidelock implements AutoCloseable {
 
     private <T> CompletableFuture<T> openAsync(
             String port, SessionOptions options, boolean puts, Function<Partitions, T> wrap) {
-        Opening opening = startOpening(port, options, puts);
+        Opening opening = startOpening(port, options, puts, null);
         BooleanSupplier giveUp = () -> {
             opening.callOff();
             return true;
@@ -196,16 +238,23 @@ public final class Tidelock implements AutoCloseable {
         return CallerFuture.of(opening.result, giveUp, () -> wrap.apply(Futures.awaitUninterruptibly(opening.result)));
     }
 
-    private Opening startOpening(String port, SessionOptions options, boolean puts) {
-        return new Opening(servers, this::startSession, routed, port, options.forOneSession(), puts);
+    private Opening startOpening(String port, SessionOptions options, boolean puts, @Nullable Seek seek) {
+        Opening.Sessions starter =
+                (address, own, writes, epoch, patient) -> startSession(address, own, writes, epoch, patient, seek);
+        return new Opening(servers, starter, routed, port, options.forOneSession(), puts);
     }
 
     private Session startSession(
-            String port, SessionOptions options, boolean puts, long partitionEpoch, boolean patient) {
+            String port,
+            SessionOptions options,
+            boolean puts,
+            long partitionEpoch,
+            boolean patient,
+            @Nullable Seek seek) {
         if (closed) {
             throw new TidelockException(TidelockException.Code.CLOSED, "the connection is closed");
         }
-        Session session = new Session(servers, port, options, puts, partitionEpoch, patient, sessions::remove);
+        Session session = new Session(servers, port, options, puts, partitionEpoch, patient, seek, sessions::remove);
         sessions.add(session);
         session.open(sessions);
         return session;

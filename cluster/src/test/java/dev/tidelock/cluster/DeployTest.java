@@ -54,7 +54,7 @@ class DeployTest {
         assertThat(first.ports()).containsExactly(new Port("in", "put"), new Port("out", "take"));
         assertThat(List.of(first.changed(), second.changed(), second.applied())).containsExactly(true, false, true);
         assertThat(connector("twice").buffers())
-                .containsExactly(new Status.BufferStatus("in->out", 1L, 8, 0.125, false, 1L));
+                .containsExactly(new Status.BufferStatus("in->out", 1L, 8, 0.125, false, 1L, null));
     }
 
     @Test

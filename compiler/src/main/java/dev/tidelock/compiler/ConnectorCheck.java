@@ -149,6 +149,7 @@ public final class ConnectorCheck {
             case Primitive.Transformer transformer -> checkExpression(transformer.expression(), List.of("value"));
             case Primitive.Fifo fifo -> checkFifo(fifo);
             case Primitive.Delay delay -> checkKeyed(delay, delay.millis());
+            case Primitive.Log log -> checkKeyed(log, log.millis());
             case Primitive.Join join -> {
                 require(!"".equals(join.key()), "a join needs a key");
                 checkKeyed(join, join.millis());

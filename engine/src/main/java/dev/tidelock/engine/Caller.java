@@ -35,6 +35,9 @@ public interface Caller {
     /** Comes just before {@link #failed}, if the port knows that an erased name's operations from {@code nextSeq} on did not happen. */
     default void erased(long nextSeq) {}
 
+    /** Comes just before {@link #opened} of a {@linkplain Opening#seek seek}, with its offset. Or before {@link #failed}, with the oldest. */
+    default void sought(long offset) {}
+
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);
 

@@ -1,5 +1,7 @@
 package dev.tidelock.engine;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How a session stands to the others of its name. Each resume, and each erasure, begins a <i>generation</i> of the name
  * and ends the sessions of earlier ones for good. Generations are told apart, and have no order.
@@ -11,8 +13,15 @@ package dev.tidelock.engine;
  * @param follows the generation that the name must be in, unless it is in {@code generation} already; or
  *     {@link #ANY_GENERATION}. It keeps out a late copy of a session's first opening.
  * @param owner what all streams of one library's session show, or 0
+ * @param seek with {@code resume}, at a log's port: the generation begins only if the cursor can be set, and together with that
  */
-public record Opening(Kind kind, boolean resume, long generation, long follows, long owner) {
+public record Opening(
+        Kind kind,
+        boolean resume,
+        long generation,
+        long follows,
+        long owner,
+        @Nullable Seek seek) {
 
     public static final long ANY_GENERATION = 0;
 
@@ -39,6 +48,10 @@ public record Opening(Kind kind, boolean resume, long generation, long follows, 
         public boolean isStream() {
             return this == STREAM || this == REPEATING_STREAM || this == EPHEMERAL_STREAM;
         }
+    }
+
+    public Opening(Kind kind, boolean resume, long generation, long follows, long owner) {
+        this(kind, resume, generation, follows, owner, null);
     }
 
     public Opening(boolean resume, long generation) {

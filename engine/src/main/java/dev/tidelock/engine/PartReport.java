@@ -96,11 +96,42 @@ public record PartReport(
             @Nullable Keyed keyed) {}
 
     /**
-     * What only a delay, join or jobs has. The counts are since the term began.
+     * What only a keyed buffer has. The counts are since the term began.
      *
      * @param hasKeys whether it can be searched by key
      */
-    public record Keyed(boolean hasKeys, long failedJobs, long expiredLeases, long lateGroups) {}
+    public record Keyed(
+            boolean hasKeys,
+            long failedJobs,
+            long expiredLeases,
+            long lateGroups,
+            @Nullable Log log) {}
+
+    /**
+     * A log keeps the offsets from {@code oldest} to before {@code next}.
+     *
+     * @param slowest the first {@link #MOST_LISTED} of its subscribers, the furthest behind first
+     * @param filterFailures items on which a subscriber's filter has failed since the term began
+     */
+    public record Log(long oldest, long next, int subscribers, List<Subscriber> slowest, long filterFailures) {
+        public static final int MOST_LISTED = 256;
+    }
+
+    /**
+     * One subscriber of a log.
+     *
+     * @param lag the items from its offset on, whether or not they pass its filter
+     * @param lagMillis the age of the first of those. It may be a second, or a tenth, too much.
+     * @param lastFailure of its filter, since the term began
+     */
+    public record Subscriber(
+            String client,
+            long offset,
+            long lag,
+            long lagMillis,
+            boolean throwaway,
+            @Nullable String where,
+            @Nullable String lastFailure) {}
 
     /**
      * How a backlog stands.

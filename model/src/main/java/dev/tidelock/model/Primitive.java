@@ -76,6 +76,11 @@ public sealed interface Primitive {
             return false;
         }
 
+        /** Whether an item may fail at one of its inputs. */
+        default boolean checksItems() {
+            return !(this instanceof Delay || this instanceof Log);
+        }
+
         /** As it is written in Treo, without its nodes. */
         String source();
     }
@@ -95,6 +100,37 @@ public sealed interface Primitive {
         @Override
         public String source() {
             return "delay<\"%s\", %s>".formatted(Times.format(millis), capacity);
+        }
+    }
+
+    /** Numbers its items, and keeps each for at least so long and until every subscriber has taken it. Each client of its output is one. */
+    record Log(long millis, int capacity) implements Keyed {
+        public static final int IN = 0;
+        public static final int OUT = 1;
+
+        @Override
+        public int level() {
+            return 3;
+        }
+
+        @Override
+        public List<String> inputNames() {
+            return List.of("in");
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("out");
+        }
+
+        @Override
+        public boolean servesByName() {
+            return true;
+        }
+
+        @Override
+        public String source() {
+            return "log<\"%s\", %s>".formatted(Times.format(millis), capacity);
         }
     }
 

@@ -30,6 +30,7 @@ final class Builtins {
             case "transformer" -> new Primitive.Transformer(expression(instance, "expression", cel));
             case "fifo" -> new Primitive.Fifo(places(instance), List.of());
             case "delay" -> new Primitive.Delay(millis(instance, "time", 0), places(instance));
+            case "log" -> new Primitive.Log(millis(instance, "time", 0), places(instance));
             case "join" -> join(instance, cel);
             case "jobs" -> jobs(instance, cel);
             case "mailbox" ->
@@ -41,6 +42,7 @@ final class Builtins {
         if (!(primitive instanceof Primitive.Transformer
                         || primitive instanceof Primitive.Stamp
                         || primitive instanceof Primitive.Join
+                        || primitive instanceof Primitive.Log
                         || primitive instanceof Primitive.Jobs)
                 && !instance.marked("?").isEmpty()
                 && !instance.marked("!").isEmpty()) {

@@ -67,6 +67,7 @@ public final class HistoryChecker {
     private boolean drained;
     private boolean checked;
     private long calls;
+    private long logSteps;
 
     /** Starts a check of connectors, by their deployed names, that held no client's items when the history began. */
     public HistoryChecker(Map<String, Connector> connectors) {
@@ -124,7 +125,7 @@ public final class HistoryChecker {
 
     /** How many steps they report. */
     public long steps() {
-        return firings.size();
+        return firings.size() + logSteps;
     }
 
     /**
@@ -134,12 +135,12 @@ public final class HistoryChecker {
      * @throws IllegalArgumentException with file, line and cause, if a line is not a call to a known port
      */
     public void read(Path file) throws IOException {
-        HistoryFile.read(file, this::add, this::addLetter, call -> drainedReaders.add(Reader.of(call)));
+        HistoryFile.read(file, this::add, this::addLetter, this::add, call -> drainedReaders.add(Reader.of(call)));
     }
 
     /** Adds what {@code edit} makes of each call in a file, and heeds no {@code drained} mark. */
     public void read(Path file, Function<Call, Optional<Call>> edit) throws IOException {
-        HistoryFile.read(file, call -> edit.apply(call).ifPresent(this::add), this::addLetter, _ -> {});
+        HistoryFile.read(file, call -> edit.apply(call).ifPresent(this::add), this::addLetter, this::add, _ -> {});
     }
 
     /**
@@ -158,11 +159,13 @@ public final class HistoryChecker {
         checkArgument(
                 call.outcome() == Outcome.UNKNOWN || call.answeredNs() >= call.sentNs(),
                 "\"answeredNs\" is before \"sentNs\"");
-        Op op = recording.op(call.port().substring(slash + 1), call);
-        recording.add(
-                op,
-                call,
-                completed ? firings.computeIfAbsent(call.step(), id -> new Firing(id, firings.size())) : null);
+        LogHistory log = recording.logs.get(call.port().substring(slash + 1));
+        if (log == null) {
+            record(recording, call);
+        } else {
+            log.add(call);
+            logSteps += completed ? 1 : 0;
+        }
         KeyHomes homes = partitioned.isEmpty() ? null : partitioned.get(PartitionNames.wholeOf(name));
         if (homes != null && completed && call.op() == Operation.PUT && call.value() != null) {
             homes.completed(call, call.value(), PartitionNames.indexOf(name), call.epoch());
@@ -171,6 +174,28 @@ public final class HistoryChecker {
             readersByConnector.put(name, Reader.of(call));
         }
         calls++;
+    }
+
+    private void record(Recording recording, Call call) {
+        recording.add(
+                recording.op(call.port().substring(recording.name.length() + 1), call),
+                call,
+                call.outcome() == Outcome.COMPLETED
+                        ? firings.computeIfAbsent(call.step(), id -> new Firing(id, firings.size()))
+                        : null);
+    }
+
+    /** Adds a seek, or what else is known of a subscriber. At any other port than a log's, only a seek is an error. */
+    public void add(SubscriberNote note) {
+        int slash = note.port().indexOf('/');
+        checkArgument(slash > 0, "the port %s is not of the form CONNECTOR/PORT", note.port());
+        LogHistory log =
+                recording(note.port().substring(0, slash)).logs.get(note.port().substring(slash + 1));
+        checkArgument(
+                log != null || !(note instanceof SubscriberNote.Seek), "%s is not the port of a log", note.port());
+        if (log != null) {
+            log.add(note);
+        }
     }
 
     /** Notes that {@code dead add} was sent for an item with that value, whatever its answer. */
@@ -205,6 +230,12 @@ public final class HistoryChecker {
     public Map<String, Findings> checkEach() {
         checkState(!checked, "the history has been checked");
         checked = true;
+        for (Recording recording : recordings.values()) {
+            for (Call take : recording.checkLogs(fresh, isEmptied(recording))) {
+                record(recording, take);
+                logSteps -= take.outcome() == Outcome.COMPLETED ? 1 : 0;
+            }
+        }
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(),
                 Thread.ofPlatform().name("verify").stackSize(STACK_BYTES).factory())) {
@@ -217,16 +248,21 @@ public final class HistoryChecker {
         }
     }
 
+    private boolean isEmptied(Recording recording) {
+        Set<Reader> readers = readersByConnector.get(recording.name);
+        return drained || (!readers.isEmpty() && drainedReaders.containsAll(readers));
+    }
+
     /** Each stage runs only if the ones before it found nothing, as it would find the same faults and say less. */
     private Findings check(Recording recording) {
         Report report = recording.report;
-        Set<Reader> readers = readersByConnector.get(recording.name);
-        boolean emptied = drained || (!readers.isEmpty() && drainedReaders.containsAll(readers));
+        boolean emptied = isEmptied(recording);
         recording.checkRecords();
         // A replay goes by the connector's structure, which says nothing of an operator.
-        Optional<LiveChecker> replayed = report.findings().clean() && recording.ordered.isEmpty()
-                ? Replay.of(recording, emptied)
-                : Optional.empty();
+        Optional<LiveChecker> replayed =
+                report.findings().clean() && recording.ordered.isEmpty() && !recording.hasUnseenItems
+                        ? Replay.of(recording, emptied)
+                        : Optional.empty();
         if (replayed.isPresent() && report.findings().clean()) {
             replayed.get().finish(emptied).violations().forEach(report::add);
         }

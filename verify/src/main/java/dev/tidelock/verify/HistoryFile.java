@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,12 @@ final class HistoryFile {
     private HistoryFile() {}
 
     /** A line that is marked {@code drained} goes to both consumers of calls. A {@code dead-add} goes to {@code letters}, with its connector. */
-    static void read(Path file, Consumer<Call> sink, BiConsumer<String, Value> letters, Consumer<Call> drained)
+    static void read(
+            Path file,
+            Consumer<Call> sink,
+            BiConsumer<String, Value> letters,
+            Consumer<SubscriberNote> notes,
+            Consumer<Call> drained)
             throws IOException {
         try (JsonParser parser = Values.MAPPER.createParser(file.toFile())) {
             int line = 1;
@@ -50,9 +56,18 @@ final class HistoryFile {
                         letters.accept(
                                 text(read.fields(), "connector"),
                                 value(read.value(), read.fields().path("opaque").asBoolean()));
+                    } else if (read.fields().path("op").asText().equals("seek")) {
+                        seek(read.fields()).ifPresent(notes);
                     } else {
                         Call call = call(read.fields(), read.value());
                         sink.accept(call);
+                        if (call.outcome() == Outcome.REFUSED && read.fields().hasNonNull("reason")) {
+                            notes.accept(new SubscriberNote.Refusal(
+                                    call.port(), call.client(), call.seq(), text(read.fields(), "reason")));
+                        }
+                        if (read.fields().path("throwaway").booleanValue()) {
+                            notes.accept(new SubscriberNote.Throwaway(call.port(), call.client()));
+                        }
                         if (read.fields().path("drained").booleanValue()) {
                             drained.accept(call);
                         }
@@ -127,6 +142,23 @@ final class HistoryFile {
         long partition = integer(line, "partition");
         checkArgument(partition >= 0 && partition < Routing.MAX_PARTITIONS, "there is no partition %s", partition);
         return PartitionNames.of(port, (int) partition);
+    }
+
+    /** Empty if it was refused. */
+    private static Optional<SubscriberNote> seek(JsonNode line) {
+        Outcome outcome = line.hasNonNull("outcome") ? word(line, "outcome", Outcome.values()) : Outcome.UNKNOWN;
+        checkArgument(line.hasNonNull("to"), "\"to\" is missing");
+        return outcome == Outcome.REFUSED
+                ? Optional.empty()
+                : Optional.of(new SubscriberNote.Seek(
+                        text(line, "port"),
+                        text(line, "client"),
+                        integer(line, "nextSeq"),
+                        line.path("to").asText(),
+                        line.path("where").asText(""),
+                        outcome == Outcome.COMPLETED ? integer(line, "offset") : SubscriberNote.Seek.UNKNOWN,
+                        integer(line, "sentNs"),
+                        outcome == Outcome.COMPLETED ? integer(line, "answeredNs") : Call.NEVER));
     }
 
     private static Value value(ByteString json, boolean opaque) {

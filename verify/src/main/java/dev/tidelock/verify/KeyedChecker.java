@@ -217,6 +217,7 @@ public final class KeyedChecker {
         public void took(byte[] text, long answeredNs) {
             try {
                 switch (definition) {
+                    case Primitive.Log _ -> throw new IllegalStateException("a log has a checker of its own");
                     case Primitive.Delay _ -> requireDue(count(0, decoder.apply(text)), answeredNs);
                     case Primitive.Join _ -> checkGroup(text, new Envelope(text, keyField), answeredNs);
                     case Primitive.Jobs jobs -> checkJob(text, new Envelope(text, keyField), jobs.tries());

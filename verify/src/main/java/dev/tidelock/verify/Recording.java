@@ -8,8 +8,10 @@ import static dev.tidelock.verify.Violation.Kind.SHARED_STEP;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Failures;
+import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.search.Client;
 import dev.tidelock.verify.search.Firing;
@@ -17,11 +19,13 @@ import dev.tidelock.verify.search.Item;
 import dev.tidelock.verify.search.Items;
 import dev.tidelock.verify.search.Op;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +44,17 @@ final class Recording {
     private final Map<ClientKey, Client> clients = new LinkedHashMap<>();
     private final Set<String> places = new HashSet<>();
 
+    /** Whether its logs may have had items that no subscriber has seen. */
+    boolean hasUnseenItems;
+
+    /** By the names of their ports. {@link #wiring} has fifos in their place. */
+    final Map<String, LogHistory> logs = new TreeMap<>();
+
     Recording(String name, Connector connector) {
         this.name = name;
-        wiring = new Wiring(connector);
+        LogHistory.logsOf(connector)
+                .forEach((port, log) -> logs.put(port, new LogHistory(name + "/" + port, log, report)));
+        wiring = new Wiring(logs.isEmpty() ? connector : LogHistory.withoutLogs(connector));
     }
 
     /** The clients of all ports but the one for dead letters. */
@@ -103,6 +115,40 @@ final class Recording {
             op.answeredNs = call.answeredNs();
             op.askedNs = call.sentNs();
         }
+    }
+
+    /** Checks the subscribers of its logs, and returns the takes that stand for them in the search. */
+    List<Call> checkLogs(boolean fresh, boolean drained) {
+        if (logs.isEmpty()) {
+            return List.of();
+        }
+        List<Op> puts = clients.values().stream()
+                .filter(client -> client.puts)
+                .flatMap(client -> client.ops().stream())
+                .filter(put -> !put.refused)
+                .toList();
+        long firstNs = puts.stream().mapToLong(put -> put.sentNs).min().orElse(0);
+        Map<Long, Long> sentNs = new HashMap<>();
+        puts.forEach(put -> put.items.forEach(item -> sentNs.merge(Values.key(item.value()), put.sentNs, Math::min)));
+        boolean onlyPuts = !wiring.has(Values::makes)
+                && !wiring.has(each ->
+                        each instanceof Primitive.Fifo fifo && !fifo.initial().isEmpty());
+        boolean startsIdle = !wiring.has(each -> each instanceof Primitive.SyncSpout
+                || each instanceof Primitive.Rules
+                || (each instanceof Primitive.Fifo fifo && !fifo.initial().isEmpty()));
+        List<Call> takes = new ArrayList<>();
+        for (LogHistory log : logs.values()) {
+            log.check(
+                    item -> onlyPuts && item != null
+                            ? sentNs.getOrDefault(Values.key(item), firstNs)
+                            : startsIdle ? firstNs : Long.MIN_VALUE,
+                    fresh,
+                    drained);
+            takes.addAll(log.asOneReader(
+                    startsIdle ? firstNs : Long.MIN_VALUE / 2, (long) puts.size() * wiring.channelCount()));
+        }
+        hasUnseenItems = takes.stream().anyMatch(take -> take.outcome() == Outcome.UNKNOWN);
+        return takes;
     }
 
     /** Checks that each client's operations can have completed in order, and that each step can be one firing. */

@@ -30,7 +30,10 @@ final class BacklogTable {
                     BufferBacklog backlog = row.backlog();
                     return new Object[] {
                         row.connector(),
-                        backlog.buffer(),
+                        backlog.buffer()
+                                + (backlog.laggard() == null
+                                        ? ""
+                                        : ", for " + backlog.laggard().client()),
                         "%,d".formatted(backlog.items()),
                         size(backlog.bytes()),
                         age(Duration.ofMillis(backlog.oldestMs())),
@@ -48,7 +51,7 @@ final class BacklogTable {
         return (unit == 0 ? "%.0f %s" : "%.1f %s").formatted(Math.scalb((double) bytes, -10 * unit), UNITS.get(unit));
     }
 
-    private static String age(Duration age) {
+    static String age(Duration age) {
         if (age.toDays() > 0) {
             return age.toDays() + "d " + age.toHoursPart() + "h";
         }

@@ -43,10 +43,10 @@ final class InspectCommand implements Callable<Integer> {
     int limit;
 
     @Option(
-            names = "--key",
+            names = {"--key", "--from"},
             paramLabel = "KEY",
             description =
-                    "List only what joins and jobs hold for this key. Write a string of digits with JSON's quotation marks.")
+                    "List only what joins and jobs hold for this key, and what logs hold from this offset on. Write a string of digits with JSON's quotation marks.")
     @Nullable
     String key;
 
@@ -145,7 +145,8 @@ final class InspectCommand implements Callable<Integer> {
                 first.capacity(),
                 (limit == 0 ? items : items.limit(limit)).toList(),
                 first.itemsInGroups(),
-                first.searched());
+                first.searched(),
+                first.log());
     }
 
     private void print(Inspect.Reply reply) {
@@ -172,6 +173,9 @@ final class InspectCommand implements Callable<Integer> {
         printItems(
                 deadLetters == null ? "An unknown number of dead letters" : Output.count(deadLetters, "dead letter"),
                 reply.deadLetters());
+        var subscribers = new SubscriberTable();
+        reply.buffers().forEach(buffer -> subscribers.add(reply.connector(), buffer.name(), buffer.log()));
+        subscribers.print();
         List<Map.Entry<String, Inspect.Client>> clients = reply.ports().stream()
                 .flatMap(port -> port.clients().stream().map(client -> Map.entry(port.name(), client)))
                 .toList();

@@ -45,6 +45,8 @@ public final class RootCommand {
             MoveCommand.class,
             PutCommand.class,
             TakeCommand.class,
+            SeekCommand.class,
+            ForgetCommand.class,
             StatusCommand.class,
             TopCommand.class,
             WhyCommand.class,

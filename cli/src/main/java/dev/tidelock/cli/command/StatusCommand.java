@@ -222,6 +222,13 @@ final class StatusCommand implements Callable<Integer> {
         var backlogs = new BacklogTable();
         status.connectors().forEach(each -> backlogs.add(each.name(), each.backlogs()));
         backlogs.print(connector == null ? BacklogTable.USUAL_ROWS : Integer.MAX_VALUE);
+        if (connector != null) {
+            var subscribers = new SubscriberTable();
+            status.connectors()
+                    .forEach(each -> each.buffers()
+                            .forEach(buffer -> subscribers.add(each.name(), buffer.name(), buffer.log())));
+            subscribers.print();
+        }
     }
 
     private static Object[] summary(ConnectorStatus connector) {

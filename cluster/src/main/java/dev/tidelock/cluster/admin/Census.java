@@ -461,7 +461,8 @@ final class Census {
                         buffer.capacity(),
                         fills.fullness(layout, buffer),
                         fills.countsGroups(layout, buffer),
-                        fills.items(layout, buffer)));
+                        fills.items(layout, buffer),
+                        fills.log(layout, buffer)));
         List<BufferBacklog> backlogs = fills.backlogs(layout);
         Stream<String> problems = Streams.concat(
                 Stream.ofNullable(asleep.get(layout.id())),

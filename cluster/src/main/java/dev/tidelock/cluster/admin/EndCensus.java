@@ -122,7 +122,10 @@ final class EndCensus {
     /** Release 0.5.0 does not say, so only its joins are known to. */
     boolean hasKeys(String buffer) {
         EndReport end = get(End.Kind.POP, buffer);
-        return end != null && (end.keyed() == null ? end.groups() : end.keyed().hasKeys());
+        return end != null
+                && (end.keyed() == null
+                        ? end.groups()
+                        : end.keyed().hasKeys() || end.keyed().log() != null);
     }
 
     /** Null if it is not known, or the end is no buffer's. */

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.LogStatus;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.shard.query.BufferBacklogs;
 import dev.tidelock.cluster.shard.query.Queries.Fill;
@@ -37,6 +38,14 @@ final class Fills {
     private Stream<Fill> sidesOf(Layout layout, Layout.BufferPlace buffer) {
         return Stream.of(false, true)
                 .flatMap(writing -> Stream.ofNullable(sides.get(new Side(layout.id(), buffer.name(), writing))));
+    }
+
+    @Nullable
+    LogStatus log(Layout layout, Layout.BufferPlace buffer) {
+        return sidesOf(layout, buffer)
+                .flatMap(side -> Stream.ofNullable(side.log()))
+                .findAny()
+                .orElse(null);
     }
 
     boolean countsGroups(Layout layout, Layout.BufferPlace buffer) {

@@ -6,6 +6,7 @@ import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.LogStatus;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Definition;
@@ -246,7 +247,8 @@ final class Inspector {
                         .map(item -> new Inspect.Item(item.json(request.asText()), item.opaque()))
                         .toList(),
                 ends.itemsInGroups(buffer),
-                request.key() == null ? null : searched);
+                request.key() == null ? null : searched,
+                LogStatus.of(ends.get(End.Kind.POP, buffer.name()), Integer.MAX_VALUE));
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */
@@ -266,6 +268,7 @@ final class Inspector {
                                 .mapToLong(Inspect.BufferContent::capacity)
                                 .sum()),
                 buffers.stream().flatMap(buffer -> buffer.items().stream()).toList(),
+                null,
                 null,
                 null);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.LogStatus;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -129,6 +130,16 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
                 .filter(held -> !held.isEmpty());
     }
 
+    /** For a log that a subscriber holds back, the end of a sentence about it. */
+    private String laggard(String end) {
+        return Optional.ofNullable(LogStatus.of(ends.get(End.Kind.POP, Buffer.nameAt(end)), 1))
+                .flatMap(LogStatus::laggard)
+                .map(slowest ->
+                        "; subscriber %s is furthest behind, at offset %d: let it take, `seek` it on, or `forget` it"
+                                .formatted(slowest.client(), slowest.offset()))
+                .orElse("");
+    }
+
     private String place(String port) {
         return deployment.name() + "/" + port;
     }
@@ -143,7 +154,7 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
             case NO_TAKE -> saying.apply("no take is waiting at " + place(name));
             case BUFFER_FULL ->
                 saying.apply("buffer " + Buffer.nameAt(name) + " is full"
-                        + contents(name).map(held -> " (" + held + ")").orElse(""));
+                        + contents(name).map(held -> " (" + held + ")").orElse("") + laggard(name));
             case BUFFER_EMPTY ->
                 saying.apply(contents(name)
                         .map(held -> "buffer " + name + " has nothing to give yet (" + held + ")")

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestMs how long its first item has been ready to leave
  * @param growthPerSecond in items, over the last few seconds; null until its leader has measured that
  * @param limit the one that holds its writers back, if any does
+ * @param laggard of a log, the subscriber that is furthest behind, if any is
  */
 public record BufferBacklog(
         String buffer,
@@ -21,7 +22,8 @@ public record BufferBacklog(
         long bytes,
         long oldestMs,
         @Nullable Double growthPerSecond,
-        @Nullable Limit limit) {
+        @Nullable Limit limit,
+        @JsonInclude(JsonInclude.Include.NON_NULL) LogStatus.@Nullable Subscriber laggard) {
 
     /** Those at a limit come first, and then the largest. */
     public static final Comparator<BufferBacklog> WORST_FIRST = Top.greatestFirst(BufferBacklog::limit)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit the most items to show of each buffer; 0 for the default
  * @param asText gives each value as a string with its JSON text, which no parser on the way can alter
- * @param key if not null, only what joins and jobs hold for this key is listed. It is read as JSON if it is a number or has quotation marks.
+ * @param key if not null, only what joins and jobs hold for this key is listed, and what logs hold from this offset on. It is read as JSON if it is a number or has quotation marks.
  * @param after the {@code next} of the last reply for that key
  */
 public record Inspect(
@@ -63,7 +63,10 @@ public record Inspect(
             Long itemsInGroups,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Boolean searched) {}
+            Boolean searched,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            LogStatus log) {}
 
     /** {@code value} is JSON text, and is written as it stands. Opaque bytes are {@code {"base64": "…"}}. */
     public record Item(

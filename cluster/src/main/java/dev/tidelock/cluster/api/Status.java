@@ -170,5 +170,8 @@ public record Status(
             int capacity,
             @Nullable Double fullness,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean groups,
-            @Nullable Long items) {}
+            @Nullable Long items,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            LogStatus log) {}
 }

@@ -311,7 +311,7 @@ final class Holders {
         combiners.set(vertex, channel.inputs().size() > 1);
         choosers.set(vertex, keyed instanceof Primitive.Join || keyed instanceof Primitive.Mailbox);
         pairers.set(vertex, keyed instanceof Primitive.Join);
-        if (!(keyed instanceof Primitive.Delay)) {
+        if (keyed.checksItems()) {
             judges.add(vertex);
             fallible.set(vertex);
         }

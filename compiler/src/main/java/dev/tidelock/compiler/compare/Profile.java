@@ -72,6 +72,7 @@ record Profile(
         return switch (keyed) {
             case null -> List.of();
             case Primitive.Delay delay -> List.of(delay.millis());
+            case Primitive.Log log -> List.of(log.millis());
             case Primitive.Join join -> List.of(join.millis());
             case Primitive.Mailbox mailbox -> List.of(mailbox.millis());
             case Primitive.Jobs jobs -> List.of(jobs.leaseMillis(), (long) jobs.tries());

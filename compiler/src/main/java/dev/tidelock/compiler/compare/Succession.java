@@ -5,6 +5,7 @@ import dev.tidelock.compiler.DisjointSets;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -233,6 +234,11 @@ public final class Succession {
                 && count == heir.holder().initial()
                 && old.countsOnly(profile)
                 && next.countsOnly(heir);
+    }
+
+    /** Whether that holder of the old connector is a log, which has offsets and cursors even when it is empty. */
+    public boolean isLog(Holder holder) {
+        return profiles.containsKey(holder) && profiles.get(holder).keyed() instanceof Primitive.Log;
     }
 
     public boolean isKeyedHeir(Holder holder) {

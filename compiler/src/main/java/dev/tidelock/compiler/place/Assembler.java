@@ -160,7 +160,7 @@ final class Assembler {
             int node = channel.inputs().get(input);
             Draft draft = draft(wiring.region(node), shard);
             int entrance = attach(node, shard, false);
-            if (!(keyed instanceof Primitive.Delay)) {
+            if (keyed.checksItems()) {
                 int checked = draft.addNode(wiring.name(node));
                 draft.atoms.add(new Atom(
                         new Primitive.InletCheck(keyed, input), List.of(entrance), List.of(checked), List.of()));

@@ -6,6 +6,7 @@ import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,9 @@ public final class BufferEnd extends OwnEnd {
 
     public final Buffer buffer;
     final Lane lane;
+
+    /** If set at a reading end, nothing is read ahead for it, and this hears of each chunk that its items become. */
+    public @Nullable BiConsumer<Chunk, List<Value>> ownReader;
 
     /** The other end of a whole buffer. */
     @Nullable

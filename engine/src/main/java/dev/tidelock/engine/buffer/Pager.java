@@ -122,7 +122,9 @@ final class Pager {
             sealWritten();
             startWrites(part.context.disk());
         }
-        readAhead.review();
+        if (end.ownReader == null) {
+            readAhead.review();
+        }
     }
 
     private void startWrites(ChunkIo io) {
@@ -193,7 +195,9 @@ final class Pager {
             part.write(new Effect.Seal(end.store.index(), write.first, write.written));
             part.context.count(Counter.CHUNKS_SEALED);
             writes.remove();
-            if (write.first < loadedEnd) {
+            if (end.ownReader != null) {
+                end.ownReader.accept(write.written, write.values);
+            } else if (write.first < loadedEnd) {
                 readAhead.keep(write.first, write.values);
             }
             end.paged();

@@ -180,6 +180,10 @@ public final class Ways {
 
     /** What lies behind a buffer's writing end. A fifo that is not split has one queue, which its reading end stands for. */
     private static Passage enter(Buffer buffer, int end) {
+        if (buffer.keyed() instanceof Primitive.Log) {
+            // It keeps its items after they have been taken, so no queue tells how far they have got.
+            return Passage.Plain.REMADE;
+        }
         return buffer.keyed() == null && buffer.writerShard() == buffer.readerShard()
                 ? Passage.Plain.AS_IT_IS
                 : new Passage.Queue(end);
@@ -223,7 +227,9 @@ public final class Ways {
         return holders.computeIfAbsent(name, _ -> {
             Holder holder = new Holder(new Place(), new Place());
             Buffer buffer = buffers.get(name);
-            boolean hasRows = buffer != null && buffer.keyed() != null && !(buffer.keyed() instanceof Primitive.Delay);
+            boolean hasRows = buffer != null
+                    && buffer.keyed() != null
+                    && !(buffer.keyed() instanceof Primitive.Delay || buffer.keyed() instanceof Primitive.Log);
             holder.entrance.leadTo(holder.exit, hasRows ? new Passage.Table(name) : Passage.Plain.AS_IT_IS);
             exits.add(holder.exit);
             return holder;

@@ -91,10 +91,14 @@ public final class Stocks {
                 span(keyed));
     }
 
-    /** A delay numbers its items as they leave. Jobs and groups have the ids of their rows, and none on their way in or out. */
+    /** A delay numbers its items as they leave, and a log as they come. Jobs and groups have the ids of their rows, and none on their way in or out. */
     private static Stock.@Nullable Span span(KeyedStore keyed) {
         if (keyed.definition instanceof Primitive.Delay) {
             return new Stock.Span(front(keyed.face()), front(keyed.face()) + keyed.held());
+        }
+        if (keyed.log != null) {
+            Items items = keyed.outer.getFirst().items();
+            return new Stock.Span(items.start(), items.end());
         }
         boolean jobs = keyed.definition instanceof Primitive.Jobs;
         boolean unnumbered = IntStream.range(jobs ? 1 : 0, keyed.outer.size() - 1)
@@ -149,7 +153,9 @@ public final class Stocks {
             } else if (move.total() == Move.INTO_CELL) {
                 run.add(List.of(EndStore.filling(move.end(), open(Objects.requireNonNull(move.letter())), 0)));
             } else if (stored.keyed() != null) {
-                run.add(stored.keyed().describeFor(move.end()));
+                KeyedStore buffer = stored.keyed();
+                boolean emptied = buffer.log != null && move.count() == 0 && buffer.held() > 0;
+                run.add(emptied ? buffer.describeEmptiedFor(move.end()) : buffer.describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {
                 run.add(portion == Portion.STOCK ? List.of() : List.of(orphan(stored, scratch)));
             } else if (move.kind().port() || move.kind() == End.Kind.CELL) {

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.end;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A buffer that has other items for each client of its take port, as a log and a mailbox have. It settles those takes
  * itself, with no search, since the port is all that its region has.
@@ -18,11 +20,14 @@ public interface Dispenser {
     /** The client has takes waiting, and the part runs. One call should give no more than one run of items. */
     Supply serve(Taker taker);
 
-    /** Whether the port must keep that name, though it has settled nothing. */
-    default boolean keeps(String client) {
-        return false;
+    /** Null unless its clients have cursors. */
+    default @Nullable Cursors cursors() {
+        return null;
     }
 
-    /** The port has erased that name. */
+    /** That client has gone without settling anything, and the port has let go of its name. */
+    default void noteUnused(String client) {}
+
+    /** That client has been erased with all its outcomes. */
     default void forget(String client) {}
 }

@@ -95,7 +95,12 @@ public abstract class Region {
 
     protected abstract void report(Lane lane);
 
-    /** The lane's client has been erased. */
+    /** Runs the work once its buffers show every item that has been acknowledged by now. Only a served port waits for that. */
+    public void whenUpToDate(Runnable work) {
+        work.run();
+    }
+
+    /** The lane has gone. */
     public void forget(Lane lane) {}
 
     /** A sink has more or less room, for which a round may be waiting. */

@@ -35,6 +35,9 @@ public abstract class Taker {
     /** Refuses its next take. Returns false if there is no memory for that, and it will be served again later. */
     public abstract boolean refuse(String reason);
 
+    /** It has been offered all that was there at that ticket, so a steady stream of items for others delays no refusal. */
+    public abstract void noteOffered(long ticket);
+
     /** How many of its takes wait. */
     public final long wanted() {
         return lane.free();

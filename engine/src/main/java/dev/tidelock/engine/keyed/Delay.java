@@ -1,67 +1,41 @@
 package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.protobuf.ByteString;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Items stay in the inlet until they are due and the outlet wants them. It has no rows. The private queue has a <i>mark</i> for each run
- * of items: a time by which all below some index had come.
- */
+/** Items stay in the inlet until their {@link Marks} are due and the outlet wants them. It has no rows. */
 final class Delay implements Kind {
-    /** Items that come sooner after a mark wait for the next, which makes them at most this late. */
-    private static final long BETWEEN_MARKS_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long BETWEEN_MARKS_MILLIS = 5;
 
     /** An item that enters the outlet so long after it was due keeps that date. */
     private static final long BACKDATED_MILLIS = 1000;
 
     private static final int OUTPUT = 1;
 
-    private record Mark(long limit, long timeNanos) {
-        static Mark of(Value stored) {
-            ByteBuffer bytes = stored.bytes().asReadOnlyByteBuffer();
-            return new Mark(bytes.getLong(), bytes.getLong());
-        }
-
-        Value stored() {
-            return new Value(
-                    ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES)
-                            .putLong(limit)
-                            .putLong(timeNanos)
-                            .flip()),
-                    true);
-        }
-    }
-
     private final Table table;
-    private final long waitNanos;
+    private final long waitMillis;
     private final Queue inlet;
     private final Queue outlet;
-    private final Queue marks;
-
-    /** No mark is later. The table's cursor is the last one's limit. */
-    private long markedNanos;
+    private final Marks marks;
 
     private boolean mayHaveDue;
 
     Delay(Primitive.Delay definition, Table table) {
         this.table = table;
-        waitNanos = TimeUnit.MILLISECONDS.toNanos(definition.millis());
+        waitMillis = definition.millis();
         inlet = table.queues.getFirst();
         outlet = table.queues.get(OUTPUT);
-        marks = table.queues.getLast();
-        markedNanos = table.nowNanos();
+        marks = new Marks(table, waitMillis, BETWEEN_MARKS_MILLIS);
     }
 
     @Override
     public long advance() {
-        return Math.min(mark(), release());
+        return Math.min(marks.add(Marks.NO_DATE), release());
     }
 
     @Override
@@ -71,7 +45,7 @@ final class Delay implements Kind {
 
     @Override
     public boolean affects(int used, int other) {
-        return used == OUTPUT || waitNanos == 0;
+        return used == OUTPUT || waitMillis == 0;
     }
 
     @Override
@@ -98,27 +72,12 @@ final class Delay implements Kind {
                 "due", outlet.items.size(), mayHaveDue ? "behind those" : "not due yet", inlet.items.size());
     }
 
-    private long mark() {
-        if (table.cursor >= inlet.items.end()) {
-            return NEVER;
-        }
-        long dueNanos = markedNanos + Math.min(BETWEEN_MARKS_NANOS, waitNanos);
-        if (table.nowNanos() < dueNanos) {
-            return dueNanos;
-        }
-        markedNanos = table.nowNanos();
-        table.cursor = inlet.items.end();
-        marks.add(new Mark(table.cursor, markedNanos).stored());
-        return NEVER;
-    }
-
     private long release() {
         long next = inlet.items.start();
-        long nextMark = marks.items.start();
+        long nextMark = marks.queue.items.start();
         long dueNanos = NEVER;
-        for (Value stored; nextMark < marks.items.end() && (stored = marks.nearFront(nextMark)) != null; nextMark++) {
-            Mark mark = Mark.of(stored);
-            long endNanos = table.dueNanos(mark.timeNanos(), mark.timeNanos() + waitNanos);
+        for (Marks.Mark mark; (mark = marks.at(nextMark)) != null; nextMark++) {
+            long endNanos = marks.dueNanos(mark);
             if (endNanos > table.nowNanos()) {
                 dueNanos = endNanos;
                 break;
@@ -138,9 +97,8 @@ final class Delay implements Kind {
             }
         }
         inlet.dropBefore(next);
-        marks.dropBefore(nextMark);
-        mayHaveDue = dueNanos == NEVER && marks.items.size() > 0;
-        // While a reader or the disk holds it up, the clock must still be logged until the last item is due.
-        return mayHaveDue && markedNanos + waitNanos > table.nowNanos() ? markedNanos + waitNanos : dueNanos;
+        marks.queue.dropBefore(nextMark);
+        mayHaveDue = dueNanos == NEVER && marks.queue.items.size() > 0;
+        return mayHaveDue ? marks.lastDueNanos() : dueNanos;
     }
 }

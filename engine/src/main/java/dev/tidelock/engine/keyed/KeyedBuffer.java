@@ -226,7 +226,11 @@ public final class KeyedBuffer extends Region {
 
     public PartReport.Keyed report() {
         return new PartReport.Keyed(
-                !store.definition.key().isEmpty(), table.failedJobs, table.expiredLeases, table.lateGroups);
+                !store.definition.key().isEmpty(),
+                table.failedJobs,
+                table.expiredLeases,
+                table.lateGroups,
+                kind.reportLog());
     }
 
     public boolean holdsGroups() {

@@ -2,6 +2,7 @@ package dev.tidelock.engine.keyed;
 
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
@@ -34,6 +35,7 @@ interface Kind {
             case Primitive.Delay delay -> new Delay(delay, table);
             case Primitive.Join join -> new Join(join, table);
             case Primitive.Mailbox mailbox -> new Mailbox(mailbox, table);
+            case Primitive.Log log -> new Log(log, table);
             case Primitive.Jobs jobs -> new Jobs(jobs, table, trail.get());
         };
     }
@@ -136,6 +138,11 @@ interface Kind {
 
     /** Adds what it holds: all of it, or that of one key. */
     void list(@Nullable String key, Listing listing);
+
+    /** Null unless it is a log. */
+    default PartReport.@Nullable Log reportLog() {
+        return null;
+    }
 
     /** How many things are in each state, by words such as "open". */
     Map<String, Long> census();

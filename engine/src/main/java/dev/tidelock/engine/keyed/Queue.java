@@ -1,9 +1,12 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One of a keyed buffer's queues, as its {@link Kind} uses it: it reads the inlets and writes the outlets. Each goes to disk like any fifo. */
@@ -38,6 +41,11 @@ final class Queue {
     /** Also tells the read-ahead that the front is wanted. */
     void wake() {
         inner.changed();
+    }
+
+    /** See {@link BufferEnd#ownReader}. */
+    void readBy(BiConsumer<Chunk, List<Value>> reader) {
+        inner.ownReader = reader;
     }
 
     void add(Value item) {

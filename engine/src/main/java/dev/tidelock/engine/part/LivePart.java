@@ -65,6 +65,7 @@ public final class LivePart {
 
     private final Set<Chore> resting = new LinkedHashSet<>();
     private final Chore rest;
+    private final boolean hasLog;
     private @Nullable Consumer<Effect> tap;
     private long idleSteps;
     private boolean removed;
@@ -86,6 +87,7 @@ public final class LivePart {
                 .filter(stored -> stored.end().kind() == End.Kind.PUT)
                 .count();
         this.tracers = new Tracers(store.location().origin(), store.steps());
+        this.hasLog = store.keyed().stream().anyMatch(buffer -> buffer.log != null);
         this.partLocations = new PartLocations(store);
         this.clock = new LogicalClock(this);
         this.timeOfDay = new TimeOfDay(this);
@@ -142,6 +144,11 @@ public final class LivePart {
 
     public void write(Effect effect) {
         checkState(!removed, "%s changes a part that is gone", effect);
+        if (hasLog
+                && (effect instanceof Effect.Use || effect instanceof Effect.Run || effect instanceof Effect.Resolve)) {
+            // Each copy dates a log's item as it applies the step.
+            var _ = timeOfDay.use();
+        }
         noteNews();
         // Each may remove itself.
         for (int index = beforeWrites.size() - 1; index >= 0; index--) {

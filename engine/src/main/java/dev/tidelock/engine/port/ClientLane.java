@@ -327,14 +327,19 @@ public final class ClientLane extends Lane {
             session.failAndDetach(
                     Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
         } else {
-            if (seq > ledger.done()) {
-                part.write(new Effect.Done(port.store.index(), id, seq));
-                kept.weigh();
-                refresh();
-                part.noteActivity();
-                forgetIfBlank();
-            }
+            acknowledge(seq);
             session.tell(false, caller -> caller.doneSaved(seq));
+        }
+    }
+
+    /** Drops the kept outcomes up to that one, which is settled. */
+    void acknowledge(long seq) {
+        if (seq > ledger.done()) {
+            part.write(new Effect.Done(port.store.index(), id, seq));
+            kept.weigh();
+            refresh();
+            part.noteActivity();
+            forgetIfBlank();
         }
     }
 
@@ -416,6 +421,9 @@ public final class ClientLane extends Lane {
         endSessions(Problem.FORGOTTEN, "the client has been erased");
         withdrawDetached();
         part.write(new Effect.Done(port.store.index(), id, position() - 1));
+        if (port.dispenser != null) {
+            port.dispenser.forget(ledger.client());
+        }
         erase();
     }
 
@@ -560,6 +568,9 @@ public final class ClientLane extends Lane {
     /** The name begins anew, but for a generation that keeps its late requests out. */
     void erase() {
         port.generations.keep(this);
+        if (port.dispenser != null) {
+            port.dispenser.noteUnused(ledger.client());
+        }
         remove();
     }
 
@@ -599,7 +610,6 @@ public final class ClientLane extends Lane {
                 && waiting.count() == 0
                 && !awaitsRound()
                 && !place.awaitsRepeat()
-                && !port.awaited.contains(this)
-                && (port.dispenser == null || !port.dispenser.keeps(ledger.client()));
+                && !port.awaited.contains(this);
     }
 }

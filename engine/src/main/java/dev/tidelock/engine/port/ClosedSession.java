@@ -34,7 +34,7 @@ public final class ClosedSession implements Session {
         this.context = context;
         this.caller = new Repeats(context, this, caller);
         Remains found = part == null ? null : Remains.find(part, port, operation, client);
-        if (found == null || found.supersedes(opening)) {
+        if (found == null || found.supersedes(opening) || opening.seek() != null) {
             tellClosed();
         } else {
             remains = found;

@@ -274,9 +274,7 @@ public final class PortEnd extends OwnEnd {
         }
 
         region.forget(lane);
-        if (dispenser != null) {
-            dispenser.forget(lane.ledger.client());
-        }
+
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
     }
 

@@ -39,6 +39,10 @@ public final class PortSession implements Session {
     /** Stands for each take since the last cancel that only this session waits for, without a timeout. */
     Request plainTake = Request.shared(alone);
 
+    /** Null unless it has yet to open, and waits for that {@link Seeking}. */
+    @Nullable
+    Opening seeks;
+
     private final Context context;
 
     /** Null once it is to hear nothing more. */
@@ -133,6 +137,19 @@ public final class PortSession implements Session {
             fail(Problem.TOO_MANY, requireNonNull(port.whyClosedToNewClients()));
             return;
         }
+        if (opening.seek() == null) {
+            enter(opened, current, opening);
+        } else {
+            lane = opened;
+            onlooker = true;
+            opened.join(this);
+            Seeking.begin(this, opened, opening);
+        }
+    }
+
+    /** The opening has been admitted, and the name is in that generation. */
+    void enter(ClientLane opened, long current, Opening opening) {
+        PortEnd port = opened.port;
         port.awaited.noteOpening(opened);
         if (port.generations.enter(opened, current, opening)) {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");

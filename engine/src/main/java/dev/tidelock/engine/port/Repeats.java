@@ -156,6 +156,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void sought(long offset) {
+        pass(listener -> listener.sought(offset));
+    }
+
+    @Override
     public void erased(long nextSeq) {
         pass(listener -> listener.erased(nextSeq));
     }

@@ -48,6 +48,11 @@ final class Inspection {
     }
 
     static void why(AssembledRegion region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
+        if (region instanceof ServedRegion served) {
+            answer.accept(new Explanation(
+                    NO_SHARD, served.lacks(kind).map(Inspection::cause).toList()));
+            return;
+        }
         int askShard = region.path().size() == 1 ? NO_SHARD : region.path().getFirst();
         Piece piece = region.piece(shard);
         if (piece == null) {
@@ -74,6 +79,7 @@ final class Inspection {
         if (isObstructed(end)) {
             causes.add(cause(end));
         }
+
         if (end.fold != null && askShard != NO_SHARD) {
             end.fold.lacksBeside(end).forEach(port -> causes.add(cause(port)));
             answer.accept(new Explanation(askShard, causes, end.fold.definition.name()));

@@ -15,12 +15,15 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ final class ServedRegion extends AssembledRegion {
     /** Those whose first take has timed out, and waits for its verdict. */
     private final Set<Client> closing = new LinkedHashSet<>();
 
+    /** By the ticket of its call. */
+    private final SequencedMap<Long, Runnable> awaitingItems = new LinkedHashMap<>(0);
+
     private final Chore retryVerdicts = new Chore(context.timers.afterMillis(RETRY_MILLIS), this::schedule);
     private @Nullable KeyedBuffer buffer;
 
@@ -49,6 +55,11 @@ final class ServedRegion extends AssembledRegion {
     void serveFrom(KeyedBuffer source) {
         buffer = source;
         port().dispenser = source.dispenser();
+    }
+
+    /** The ends that the one of that kind waits for. */
+    Stream<LiveEnd> lacks(End.Kind asked) {
+        return Stream.of(asked == End.Kind.POP || port().isOverLimit() ? port() : output());
     }
 
     private PortEnd port() {
@@ -65,7 +76,7 @@ final class ServedRegion extends AssembledRegion {
 
     @Override
     public void wake(LiveEnd end) {
-        if (!ready.isEmpty() || !closing.isEmpty()) {
+        if (!ready.isEmpty() || !closing.isEmpty() || !awaitingItems.isEmpty()) {
             schedule();
         }
     }
@@ -102,11 +113,16 @@ final class ServedRegion extends AssembledRegion {
         if (client.verdictSeq <= lane.position()) {
             client.verdictSeq = lane.closingLimit();
             client.verdictTicket = context.ticket();
+            client.seenTicket = Long.MAX_VALUE;
         }
         OwnEnd output = output();
-        boolean awaits = ready.contains(client)
-                ? !output.isBlocked() || output.isBlockedBriefly()
-                : client.supply == Dispenser.Supply.COMING || output.mayHaveUnseen(client.verdictTicket);
+        if (client.seenTicket == Long.MAX_VALUE && !output.mayHaveUnseen(client.verdictTicket)) {
+            client.seenTicket = context.ticket();
+        }
+        boolean mayHaveItem = client.offeredTicket < client.seenTicket
+                && (ready.contains(client) || client.supply == Dispenser.Supply.COMING);
+        boolean awaits = (mayHaveItem || client.seenTicket == Long.MAX_VALUE)
+                && (!output.isBlocked() || output.isBlockedBriefly());
         if (awaits) {
             closing.add(client);
             if (output.isBlocked()) {
@@ -114,6 +130,12 @@ final class ServedRegion extends AssembledRegion {
             }
         }
         return awaits;
+    }
+
+    @Override
+    public void whenUpToDate(Runnable work) {
+        awaitingItems.put(context.ticket(), work);
+        schedule();
     }
 
     @Override
@@ -137,6 +159,10 @@ final class ServedRegion extends AssembledRegion {
 
     @Override
     protected void run() {
+        while (!awaitingItems.isEmpty()
+                && !output().mayHaveUnseen(awaitingItems.firstEntry().getKey())) {
+            awaitingItems.pollFirstEntry().getValue().run();
+        }
         if (!ready.isEmpty() && part.isRunning()) {
             if (output().isBlocked()) {
                 output().needRefused();
@@ -179,6 +205,11 @@ final class ServedRegion extends AssembledRegion {
 
         long verdictTicket;
 
+        /** By then the buffer showed all that was acknowledged by that ticket. */
+        long seenTicket;
+
+        long offeredTicket;
+
         Client(ClientLane lane) {
             super(output(), port(), lane);
             this.lane = lane;
@@ -197,6 +228,11 @@ final class ServedRegion extends AssembledRegion {
         @Override
         public long roomBytes() {
             return lane.roomBytes();
+        }
+
+        @Override
+        public void noteOffered(long ticket) {
+            offeredTicket = ticket;
         }
 
         @Override

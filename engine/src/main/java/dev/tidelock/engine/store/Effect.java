@@ -379,6 +379,32 @@ public sealed interface Effect {
     /** Makes one extent of so many, from the one that ends at that index on. Their entries have just been added to the private queue again. */
     record JoinExtents(int end, long queue, long firstEndIndex, int extents, int bytes) implements OnQueue {}
 
+    /** A change to the {@link LogStore} of the log whose face is {@code end}. All need level 3. */
+    sealed interface OnLog extends OnTable {}
+
+    /**
+     * Makes the client a subscriber, or replaces all that it was.
+     *
+     * @param offset of the next item that it gets or passes over
+     * @param holds whether the log keeps its items for it
+     * @param sinceMillis it passes over the items that came earlier
+     * @param where it passes over the items that fail this test; empty for none
+     */
+    record Subscribe(int end, String client, long offset, boolean holds, long sinceMillis, String where)
+            implements OnLog {
+        Subscribe at(int face, long next) {
+            return new Subscribe(face, client, next, holds, sinceMillis, where);
+        }
+    }
+
+    /** Moves a subscriber's cursor forward. */
+    record Advance(int end, String client, long offset) implements OnLog {}
+
+    record Unsubscribe(int end, String client) implements OnLog {}
+
+    /** When the last item came that a log has dropped, and its newest. Each is {@link LogStore#NEVER} if there is none. */
+    record LogTimes(int end, long droppedMillis, long newestMillis) implements OnLog {}
+
     /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}
 

@@ -301,7 +301,10 @@ public final class EndStore {
     void pass(int lane, long step, long fingerprint, @Nullable Value value) {
         switch (kind) {
             case PUT, TAKE -> ledger(lane).settle(step, fingerprint, value);
-            case PUSH -> items.add(requireNonNull(value));
+            case PUSH -> {
+                Value item = requireNonNull(value);
+                items.add(keyed == null || keyed.log == null ? item : keyed.log.admit(item));
+            }
             case POP -> items.dropBefore(items.start() + 1);
             case CELL -> {
                 contentStep = step == 0 ? fingerprint : Objects.equals(content, value) ? contentStep : step;

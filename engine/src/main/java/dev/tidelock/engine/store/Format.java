@@ -92,6 +92,10 @@ public final class Format {
     static final int KEEP_EXPIRIES = 107;
     static final int SKIP_TAKES = 148;
     static final int TAKE_QUEUED = 112;
+    static final int SUBSCRIBE = 113;
+    static final int ADVANCE = 114;
+    static final int UNSUBSCRIBE = 115;
+    static final int LOG_TIMES = 116;
     static final int RETIRE = 164;
     static final int NAMES_RUN = 165;
     static final int DROP_NAMES = 166;

@@ -167,6 +167,11 @@ public final class Items {
         return stamps == null ? start() : stamps.end();
     }
 
+    /** About when that item came, if it has been stamped. */
+    public OptionalLong epochMillisAt(long index) {
+        return stamps == null ? OptionalLong.empty() : stamps.millisAt(index);
+    }
+
     /** When the first item came, if it has been stamped. */
     public OptionalLong oldestEpochMillis() {
         return stamps == null ? OptionalLong.empty() : OptionalLong.of(stamps.oldestMillis());

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public final class KeyedStore {
 
     public final ClockReadings heard = new ClockReadings();
 
+    /** Null unless it is a log. */
+    public final @Nullable LogStore log;
+
     /** The latest time that another shard has told this leader while it sent the buffer. It is not saved. */
     private @Nullable Received received;
 
@@ -76,7 +80,11 @@ public final class KeyedStore {
 
     /** Adds the ends that no fragment has to {@code ends}. */
     KeyedStore(
-            Buffer buffer, BiFunction<End.Kind, String, EndStore> named, List<EndStore> ends, Supplier<Items> queues) {
+            Buffer buffer,
+            BiFunction<End.Kind, String, EndStore> named,
+            List<EndStore> ends,
+            Supplier<Items> queues,
+            LongSupplier timeOfDay) {
         this.buffer = buffer;
         this.definition = requireNonNull(buffer.keyed());
         this.inputs = definition.inputNames().size();
@@ -89,6 +97,9 @@ public final class KeyedStore {
         Iterables.concat(outer, inner).forEach(side -> side.keyed = this);
         tally = new Effect.Tally(face().index(), 0, 0, 0);
         this.queues = new KeyQueues(outer.getLast().items());
+        log = definition instanceof Primitive.Log
+                ? new LogStore(outer.getFirst().items(), timeOfDay)
+                : null;
     }
 
     public int inputs() {
@@ -178,9 +189,9 @@ public final class KeyedStore {
         return rowHeapBytes() + sum(Items::heapBytes);
     }
 
-    /** With its queues by key. */
+    /** With its queues by key, and a log's cursors. */
     public long rowHeapBytes() {
-        return rowHeapBytes + queues.heapBytes();
+        return rowHeapBytes + queues.heapBytes() + (log == null ? 0 : log.heapBytes());
     }
 
     /**
@@ -217,7 +228,7 @@ public final class KeyedStore {
     public Iterable<Effect> describeFor(int face) {
         List<Iterable<Effect>> runs = new ArrayList<>();
         for (EndStore side : outer) {
-            int end = -1 - (face * QUEUES_LIMIT + runs.size());
+            int end = queueAt(face, runs.size());
             Items items = side.items();
             runs.add(Iterables.concat(
                     List.of(new Effect.Restart(end, items.start())), items.describe(end, items.start(), items.end())));
@@ -226,6 +237,24 @@ public final class KeyedStore {
         describeTable(face, table::add);
         runs.add(table);
         return Iterables.concat(runs);
+    }
+
+    /** As {@link #describeFor}, for a log whose items are dropped. Its offsets go on, and so do the subscribers that it holds items for. */
+    public Iterable<Effect> describeEmptiedFor(int face) {
+        List<Effect> effects = new ArrayList<>();
+        long next = outer.getFirst().items().end();
+        effects.add(new Effect.Restart(queueAt(face, 0), next));
+        describeTable(face, effects::add);
+        long newestMillis = requireNonNull(log).newestMillis();
+        effects.add(new Effect.LogTimes(face, newestMillis, newestMillis));
+        log.cursors().stream()
+                .filter(Effect.Subscribe::holds)
+                .forEach(cursor -> effects.add(new Effect.Advance(face, cursor.client(), next)));
+        return effects;
+    }
+
+    private static int queueAt(int face, int queue) {
+        return -1 - (face * QUEUES_LIMIT + queue);
     }
 
     /** Gives the effects that drop all that it holds. */
@@ -260,6 +289,9 @@ public final class KeyedStore {
         }
         arrivals.forEach(input -> out.accept(new Effect.Arrival(face, input)));
         queues.describe(face, out);
+        if (log != null) {
+            log.describe(face, out);
+        }
     }
 
     void apply(Effect.OnTable effect) {
@@ -271,6 +303,7 @@ public final class KeyedStore {
                         .add(port)
                         .build();
             case Effect.OnQueue change -> queues.apply(change);
+            case Effect.OnLog change -> requireNonNull(log).apply(change);
             case Effect.LateItems late -> furtherLateItems = late.further();
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));

@@ -86,7 +86,8 @@ public final class PartStore {
                     buffer,
                     (kind, name) -> requireNonNull(named.get(List.of(kind, name))),
                     ends,
-                    () -> new Items(ofItems)));
+                    () -> new Items(ofItems),
+                    this::epochMillis));
         }
     }
 

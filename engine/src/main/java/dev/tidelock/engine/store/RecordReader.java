@@ -116,6 +116,11 @@ public final class RecordReader {
             case Format.USE -> use();
             case Format.RUN -> run();
             case Format.TAKE_SEALED -> take(chunk());
+            case Format.SUBSCRIBE ->
+                new Effect.Subscribe(end(), in.readString(), number(), small() != 0, number(), in.readString());
+            case Format.ADVANCE -> new Effect.Advance(end(), in.readString(), number());
+            case Format.UNSUBSCRIBE -> new Effect.Unsubscribe(end(), in.readString());
+            case Format.LOG_TIMES -> new Effect.LogTimes(end(), number(), number());
             case Format.TAKE_QUEUED -> new Effect.TakeQueued(end(), small(), number(), end(), number(), small());
             case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
             case Format.SEAL_OUTCOMES -> new Effect.SealOutcomes(end(), small(), small(), chunk());

@@ -113,6 +113,23 @@ public final class RecordWriter {
                 run(run);
             }
             case Effect.TakeSealed take -> take(take);
+            case Effect.Subscribe cursor -> {
+                numbers(Format.SUBSCRIBE, cursor.end());
+                out.writeStringNoTag(cursor.client());
+                numbers(cursor.offset(), cursor.holds() ? 1 : 0, cursor.sinceMillis());
+                out.writeStringNoTag(cursor.where());
+            }
+            case Effect.Advance advance -> {
+                numbers(Format.ADVANCE, advance.end());
+                out.writeStringNoTag(advance.client());
+                number(advance.offset());
+            }
+            case Effect.Unsubscribe gone -> {
+                numbers(Format.UNSUBSCRIBE, gone.end());
+                out.writeStringNoTag(gone.client());
+            }
+            case Effect.LogTimes times ->
+                numbers(Format.LOG_TIMES, times.end(), times.droppedMillis(), times.newestMillis());
             case Effect.TakeQueued take -> {
                 numbers(Format.TAKE_QUEUED, take.end(), take.lane(), take.firstStep());
                 numbers(take.queue(), take.firstIndex(), take.count());

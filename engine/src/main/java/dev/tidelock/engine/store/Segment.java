@@ -44,6 +44,10 @@ public final class Segment {
         return values.end() == end;
     }
 
+    public long end() {
+        return end;
+    }
+
     public long origin() {
         return origin;
     }
@@ -58,7 +62,11 @@ public final class Segment {
 
     /** What all of its chunk takes of the heap while it is read. */
     public long chunkHeapBytes() {
-        return chunk().itemBytes() + chunk().count() * Items.OVERHEAD_BYTES;
+        return heapBytesOf(chunk());
+    }
+
+    public static long heapBytesOf(Chunk chunk) {
+        return chunk.itemBytes() + chunk.count() * Items.OVERHEAD_BYTES;
     }
 
     /** Its own items among all those of its chunk. */

@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * When the items of one buffer came, for its {@link Items}. A stamp dates a span of items by its first. There are never more than
@@ -24,6 +25,13 @@ final class Stamps {
 
     long oldestMillis() {
         return spans.getFirst().epochMillis();
+    }
+
+    OptionalLong millisAt(long index) {
+        return spans.stream()
+                .filter(span -> index < span.end())
+                .mapToLong(Span::epochMillis)
+                .findFirst();
     }
 
     void add(long end, long epochMillis) {

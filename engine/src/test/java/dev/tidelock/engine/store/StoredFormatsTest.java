@@ -125,7 +125,12 @@ class StoredFormatsTest {
     @Test
     void theSampleHasEveryEffect() {
         assertThat(everyEffect().stream().<Class<?>>map(Effect::getClass))
-                .containsAll(Stream.of(Effect.class, Effect.Note.class, Effect.OnTable.class, Effect.OnQueue.class)
+                .containsAll(Stream.of(
+                                Effect.class,
+                                Effect.Note.class,
+                                Effect.OnTable.class,
+                                Effect.OnQueue.class,
+                                Effect.OnLog.class)
                         .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
                         .filter(Class::isRecord)
                         .toList());
@@ -158,6 +163,10 @@ class StoredFormatsTest {
                                 new Effect.PageQueue(1, 7, 2),
                                 new Effect.AddExtent(1, 7, 90, 4, 400, 8),
                                 new Effect.JoinExtents(1, 7, 90, 2, 600),
+                                new Effect.Subscribe(1, "audit", 7, true, 5, "value.teu > 1"),
+                                new Effect.Advance(1, "audit", 9),
+                                new Effect.Unsubscribe(1, "audit"),
+                                new Effect.LogTimes(1, LogStore.NEVER, 5),
                                 new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
                                 new Effect.SkipTakes(1, 2, 300),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2),

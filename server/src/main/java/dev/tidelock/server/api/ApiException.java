@@ -14,7 +14,7 @@ public final class ApiException extends RuntimeException {
 
     private final Failure failure;
 
-    /** What it says of partitions. */
+    /** What it says beside its message. */
     private final Error details;
 
     public ApiException(Failure failure, String message) {
@@ -47,9 +47,12 @@ public final class ApiException extends RuntimeException {
         return failure;
     }
 
-    /** The same, with the partitioning or the port that the error names. */
+    /** The same, with the partitioning, the port or the offset that the error names. */
     public ApiException with(Error error) {
         Error.Builder kept = Error.newBuilder().setPort(error.getPort());
+        if (error.hasOldestOffset()) {
+            kept.setOldestOffset(error.getOldestOffset());
+        }
         if (error.hasPartitioning()) {
             kept.setPartitioning(error.getPartitioning());
         }

@@ -116,8 +116,9 @@ final class PortBody {
             case "valueBase64" ->
                 UnsafeByteOperations.unsafeWrap(requireString(parser, name).getBinaryValue());
             case "port", "client" -> name(parser, name, body);
-            case "generation" -> generation(parser);
-            case "peek", "stay", "confirm" -> requireBoolean(parser, name);
+            case "generation", "to" -> textOrNumber(parser, name);
+            case "where" -> requireString(parser, name).getText();
+            case "peek", "stay", "confirm", "acknowledge", "throwaway" -> requireBoolean(parser, name);
             default -> wholeNumber(parser, name);
         };
     }
@@ -160,8 +161,8 @@ final class PortBody {
     }
 
     /** No generation is a number, so one is answered like any other that is not the current one. */
-    private static String generation(JsonParser parser) throws IOException {
-        return (parser.currentToken().isNumeric() ? parser : requireString(parser, "generation")).getText();
+    private static String textOrNumber(JsonParser parser, String name) throws IOException {
+        return (parser.currentToken().isNumeric() ? parser : requireString(parser, name)).getText();
     }
 
     private static boolean requireBoolean(JsonParser parser, String name) throws IOException {

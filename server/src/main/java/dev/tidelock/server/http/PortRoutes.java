@@ -10,6 +10,7 @@ import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Recall;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Seek;
 import dev.tidelock.client.proto.Takes;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.engine.Limits;
@@ -48,11 +49,18 @@ final class PortRoutes {
     private static final SecureRandom GENERATIONS = new SecureRandom();
 
     private static final Map<String, Method> METHODS = Map.of(
-            "put", new Method(Call::put, "seq", "done", "value", "valueBase64", "values", "stay"),
-            "take", new Method(Call::take, "seq", "done", "count", "stay", "confirm"),
-            "done", new Method(Call::done, "done"),
-            "resume", new Method(Call::resume, "after", "peek"),
-            "forget", new Method(Call::forget));
+            "put",
+            new Method(Call::put, "seq", "done", "value", "valueBase64", "values", "stay"),
+            "take",
+            new Method(Call::take, "seq", "done", "count", "stay", "confirm", "throwaway"),
+            "done",
+            new Method(Call::done, "done"),
+            "resume",
+            new Method(Call::resume, "after", "peek"),
+            "seek",
+            new Method(Call::seek, "to", "where", "acknowledge"),
+            "forget",
+            new Method(Call::forget));
 
     private final Forwarder forwarder;
     private final HeldRequests held = new HeldRequests(MemoryPlan.ofServer().requests);
@@ -74,6 +82,7 @@ final class PortRoutes {
             long nextSeq,
             long done,
             @Nullable Long savedThrough,
+            @Nullable Long offset,
             List<Kept> kept) {}
 
     record Kept(long seq, @JsonUnwrapped Outcome outcome) {}
@@ -164,8 +173,18 @@ final class PortRoutes {
                     _ -> forgotten());
         }
 
+        CompletableFuture<Reply> seek() {
+            return resume(name().setSeek(Seek.newBuilder()
+                    .setTo(body.text("to"))
+                    .setWhere(body.has("where") ? body.text("where") : "")
+                    .setAcknowledge(body.flag("acknowledge"))));
+        }
+
         CompletableFuture<Reply> resume() {
-            Open.Builder open = name();
+            return resume(name());
+        }
+
+        private CompletableFuture<Reply> resume(Open.Builder open) {
             if (!body.flag("peek")) {
                 open.setResume(true).setGeneration(GENERATIONS.nextLong(Opening.FIRST_GENERATION + 1, Long.MAX_VALUE));
             }
@@ -186,7 +205,11 @@ final class PortRoutes {
                     carry(Request.newBuilder().setOpen(name()).setRecall(recall)),
                     kept -> kept.getNotCompletedList().stream().noneMatch(NotCompleted::hasRejected)
                             ? CompletableFuture.completedFuture(resumed(opened, generation, kept))
-                            : page(kept.getOpened(), generation));
+                            : page(
+                                    opened.toBuilder()
+                                            .mergeFrom(kept.getOpened())
+                                            .build(),
+                                    generation));
         }
 
         private CompletableFuture<Reply> operate(Request.Builder request) {
@@ -209,7 +232,8 @@ final class PortRoutes {
                     .setPort(body.text("port"))
                     .setClient(body.text("client"))
                     .setStay(body.flag("stay"))
-                    .setConfirm(body.flag("confirm"));
+                    .setConfirm(body.flag("confirm"))
+                    .setThrowaway(body.flag("throwaway"));
         }
 
         private Open.Builder withGeneration(Open.Builder open) {
@@ -265,7 +289,15 @@ final class PortRoutes {
             String operation = opened.getIsPutPort() ? "put" : "take";
             Long saved = opened.hasSavedThrough() ? opened.getSavedThrough() : null;
             return Reply.json(
-                    200, new Resumed(operation, generation, opened.getNextSeq(), opened.getDone(), saved, outcomes));
+                    200,
+                    new Resumed(
+                            operation,
+                            generation,
+                            opened.getNextSeq(),
+                            opened.getDone(),
+                            saved,
+                            opened.hasOffset() ? opened.getOffset() : null,
+                            outcomes));
         }
     }
 }

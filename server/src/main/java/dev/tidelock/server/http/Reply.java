@@ -35,8 +35,11 @@ sealed interface Reply {
     }
 
     static Whole error(ApiException e) {
-        Map<String, String> fields = new TreeMap<>(Map.of("error", e.getMessage()));
+        Map<String, Object> fields = new TreeMap<>(Map.of("error", e.getMessage()));
         e.ifVersion().ifPresent(version -> fields.put("ifVersion", version));
+        if (e.error().hasOldestOffset()) {
+            fields.put("oldest", e.error().getOldestOffset());
+        }
         if (!e.error().getPort().isEmpty()) {
             fields.put("port", e.error().getPort());
         }

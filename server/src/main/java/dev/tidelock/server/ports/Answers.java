@@ -64,6 +64,7 @@ final class Answers implements Caller {
     private long savedAtOpening;
     private long generationToFollow;
     private long nextSeqAtErasure;
+    private long soughtOffset = -1;
     private long timedSeq;
     private long timedSinceNanos;
 
@@ -138,6 +139,11 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void sought(long offset) {
+        soughtOffset = offset;
+    }
+
+    @Override
     public void erased(long nextSeq) {
         nextSeqAtErasure = nextSeq;
     }
@@ -153,6 +159,10 @@ final class Answers implements Caller {
                         .setSavesRequests(savesRequests)
                         .setSavedThrough(Math.max(savedAtOpening, nextSeq - 1))
                         .setGeneration(generation));
+        if (soughtOffset >= 0) {
+            rest.getOpenedBuilder().setOffset(soughtOffset);
+            soughtOffset = -1;
+        }
     }
 
     @Override
@@ -209,6 +219,9 @@ final class Answers implements Caller {
                 .setError(failure(problem).error(message).toBuilder()
                         .setGeneration(generationToFollow)
                         .setNextSeq(nextSeqAtErasure));
+        if (soughtOffset >= 0) {
+            rest.getErrorBuilder().setOldestOffset(soughtOffset);
+        }
         if (problem == Problem.HALTED) {
             // No code of an error says that a request's outcome is open.
             urgentResponse(0).setRedirect(Redirect.getDefaultInstance());

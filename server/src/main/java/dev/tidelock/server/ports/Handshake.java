@@ -67,6 +67,6 @@ final class Handshake {
         if (follows == ANY_GENERATION && (kind.isStream() || open.getResume())) {
             follows = FIRST_GENERATION;
         }
-        return new Opening(kind, open.getResume(), open.getGeneration(), follows, open.getSession());
+        return new Opening(kind, open.getResume(), open.getGeneration(), follows, open.getSession(), Seeks.of(open));
     }
 }

@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.Partitioning.By;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.Seek;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Operation;
@@ -32,9 +33,14 @@ record PartitionRoutes(Directory directory) {
     /** For a library that begins a session at {@code NAME/PORT}, how to route. Null for any other client. */
     @Nullable
     ApiException directions(PortClient client) {
-        return isLibrary(client.open()) && !continues(client.open()) && !isPartition(client)
+        ApiException directions = isLibrary(client.open()) && !continues(client.open()) && !isPartition(client)
                 ? insteadOfMissing(client)
                 : null;
+        Seek seek = directions == null ? null : Seeks.of(client.open());
+        return seek != null && seek.to() == Seek.Target.OFFSET
+                ? Failure.BAD_REQUEST.because("an offset belongs to a partition, so seek at one, such as "
+                        + PartitionNames.of(client.address(), 0))
+                : directions;
     }
 
     /** For a port that does not run, or {@link #isOutdated}. Null if partitions are not the cause. */

@@ -49,6 +49,9 @@ public record PortClient(
         if (!mayPut && !mayTake) {
             throw Failure.FORBIDDEN.because("the token has no right to the port '" + address + "'");
         }
+        if (Seeks.of(open) != null && !mayTake) {
+            throw Failure.FORBIDDEN.because("the token may not take from '" + address + "'");
+        }
         return new PortClient(
                 address.substring(0, slash),
                 address.substring(slash + 1),

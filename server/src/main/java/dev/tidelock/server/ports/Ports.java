@@ -49,6 +49,12 @@ public final class Ports {
 
     /** Where the port runs, or else keeps outcomes. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
     public CompletableFuture<Route> locate(PortClient client) {
+        return Seeks.isIn(client.open())
+                ? Seeks.check(client.open(), level()).thenCompose(_ -> find(client))
+                : find(client);
+    }
+
+    private CompletableFuture<Route> find(PortClient client) {
         Route known = running(client);
         return known == null
                 ? locateAfresh(client)

@@ -134,6 +134,9 @@ public final class ShardSession {
         if (client.open().getStay()) {
             tell(Session::stay);
         }
+        if (client.open().getThrowaway()) {
+            tell(Session::markThrowaway);
+        }
         if (client.open().getConfirm()) {
             tell(Session::confirmRetries);
         }

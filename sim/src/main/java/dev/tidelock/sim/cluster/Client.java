@@ -3,10 +3,12 @@ package dev.tidelock.sim.cluster;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.Seek;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.SubscriberNote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +57,14 @@ final class Client {
     private long doneSaved;
     private int operationsLeft;
     private boolean resuming;
+
+    /** Part of each attempt to resume, until one is answered. */
+    private @Nullable Seek seek;
+
+    /** One that it has given up, which may have happened. */
+    private @Nullable Seek lostSeek;
+
+    private long soughtNanos = -1;
     private long awayUntilNanos;
     /** The connection that new operations go to. Any others only repeat. */
     private @Nullable Connection main;
@@ -181,12 +191,44 @@ final class Client {
 
     /** Dies without closing its connections, and comes back to ask where it stands. */
     void die() {
+        lostSeek = seek == null ? lostSeek : seek;
+        seek = null;
         if (!resuming && generation != Opening.ANY_GENERATION) {
             pastGenerations.add(generation);
         }
         resuming = true;
         endLife();
         generation = Opening.FIRST_GENERATION + life;
+    }
+
+    /** Ends its life, and begins the next with a seek. */
+    void seek(Seek next) {
+        die();
+        seek = next;
+        soughtNanos = world.clock.nanos();
+        issue(random.nextInt(12));
+    }
+
+    boolean hasSought() {
+        return soughtNanos >= 0;
+    }
+
+    /** No attempt of this life has happened, or the last would have found its generation. */
+    void seekRefused() {
+        world.count("seek is refused");
+        seek = null;
+        die();
+    }
+
+    private void noteSeeks(long offset, long shardNextSeq) {
+        if (lostSeek != null) {
+            world.logOracle.sought(this, lostSeek, shardNextSeq, SubscriberNote.Seek.UNKNOWN, soughtNanos - 1);
+        }
+        if (seek != null) {
+            world.logOracle.sought(this, seek, shardNextSeq, offset, soughtNanos);
+        }
+        lostSeek = null;
+        seek = null;
     }
 
     /** Has the shard erase it, whatever is still open, and goes on under a new name. */
@@ -198,6 +240,8 @@ final class Client {
             name = world.newClientName();
             generation = Opening.ANY_GENERATION;
             pastGenerations.clear();
+            seek = null;
+            lostSeek = null;
             unsettled.clear();
             items.clear();
             nextSeq = 1;
@@ -229,7 +273,7 @@ final class Client {
         }
     }
 
-    void opened(Connection connection, long shardGeneration, long shardNextSeq, long shardDone) {
+    void opened(Connection connection, long shardGeneration, long shardNextSeq, long shardDone, long offset) {
         checkState(
                 generation == Opening.ANY_GENERATION || generation == shardGeneration,
                 "%s opened in generation %s, not %s",
@@ -248,6 +292,7 @@ final class Client {
         if (resuming && connection == main) {
             checkState(shardNextSeq > highestSettled, "%s resumed at %s, which was answered", name, shardNextSeq);
             world.count("client resumes");
+            noteSeeks(offset, shardNextSeq);
             resuming = false;
             pastGenerations.forEach(past -> ZombieClient.haunt(this, past));
             // Outcomes that are kept must be read again as they were, and a seq that is free may take another value.
@@ -296,7 +341,8 @@ final class Client {
 
     private Optional<Connection> open() {
         return world.shardOf(port.name()).someLeader().map(leader -> {
-            Connection connection = new Connection(this, leader, new Opening(resuming, generation), doneSaved);
+            var opening = new Opening(Opening.Kind.STREAM, resuming, generation, Opening.ANY_GENERATION, 0, seek);
+            Connection connection = new Connection(this, leader, opening, doneSaved);
             connections.add(connection);
             if (!resuming) {
                 unsettled.forEach(seq -> send(connection, seq));

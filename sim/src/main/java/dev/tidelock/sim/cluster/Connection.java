@@ -15,6 +15,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
+import dev.tidelock.verify.SubscriberNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ final class Connection implements Caller {
     private @Nullable Session session;
     private long generation;
     private long receipt;
+    private long offset = SubscriberNote.Seek.UNKNOWN;
     private boolean closed;
     private long endedNanos = Long.MAX_VALUE;
 
@@ -82,6 +84,9 @@ final class Connection implements Caller {
             session = engine.open(World.NAME, client.port.name(), name, opening, this);
             if (stays) {
                 session.stay();
+            }
+            if (world.logOracle.isThrowaway(name)) {
+                session.markThrowaway();
             }
         });
     }
@@ -106,6 +111,7 @@ final class Connection implements Caller {
         ask(open -> {
             afterNextRecord(world.savedRequestOracle.arrived(this, client.port.name(), call, timeoutNanos));
             world.refusalOracle.arrived(this, client.port.name(), call, timeoutNanos);
+            world.logOracle.arrived(client, name, seq);
             open.done(done);
             if (item == null) {
                 if (world.confirmingClients.contains(name)) {
@@ -199,6 +205,11 @@ final class Connection implements Caller {
     }
 
     @Override
+    public void sought(long found) {
+        offset = found;
+    }
+
+    @Override
     public void savedThrough(long seq) {
         world.savedRequestOracle.receipted(client.port.name(), name, seq);
         receipt = opened ? seq : 0;
@@ -212,18 +223,20 @@ final class Connection implements Caller {
             world.count("request is parked");
         }
         onceOpened.forEach(Runnable::run);
-        hear(() -> client.opened(this, generation, nextSeq, done));
+        hear(() -> client.opened(this, generation, nextSeq, done, offset));
     }
 
     @Override
     public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
         world.auditor.checkSaved(name, seq, step, value, null);
+        world.logOracle.completed(client, value);
         hear(() -> settle(seq, Outcome.COMPLETED, Long.toHexString(step), value));
     }
 
     @Override
     public void refused(long seq, String reason) {
         world.auditor.checkSaved(name, seq, 0, null, reason);
+        world.logOracle.refused(client, name, seq, reason);
         hear(() -> settle(seq, Outcome.REFUSED, null, null));
     }
 
@@ -263,6 +276,10 @@ final class Connection implements Caller {
                 name);
         endedNanos = Math.min(endedNanos, world.clock.nanos());
         hear(() -> {
+            if (problem == Problem.GONE && offset >= 0) {
+                client.seekRefused();
+                return;
+            }
             checkState(problem == Problem.NO_SUCH_PORT, "%s was told %s: %s", name, problem, message);
             client.drop(this, 0);
         });

@@ -83,7 +83,7 @@ final class KeyedScenarios {
         return Scenario.compile(shape);
     }
 
-    private static String pick(SplittableRandom random, List<String> options) {
+    static String pick(SplittableRandom random, List<String> options) {
         return options.get(random.nextInt(options.size()));
     }
 }

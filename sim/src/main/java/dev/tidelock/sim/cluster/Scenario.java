@@ -165,6 +165,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    static Scenario drawLogged(SplittableRandom random) {
+        Connector connector = LogScenarios.draw(random);
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
     static Scenario drawMixed(SplittableRandom random) {
         Connector connector = RandomConnectors.generateMixed(random.nextLong());
         return new Scenario(connector, placeAtRandom(connector, 1, random));

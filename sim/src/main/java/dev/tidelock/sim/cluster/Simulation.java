@@ -143,6 +143,32 @@ public final class Simulation {
         });
     }
 
+    /**
+     * On a connector with a log, whose subscribers come, seek and go. Three seeds in four are as {@link #run}, one of them with restores.
+     * In the fourth, half of the clients poll. One in five has tiny limits.
+     */
+    public static Summary runLogged(long seed) {
+        boolean limited = seed % 5 == 1;
+        Function<SplittableRandom, Scenario> draw =
+                limited ? random -> Scenario.drawLogged(random).withTinyLimits(random) : Scenario::drawLogged;
+        return run(seed, Pace.ERRATIC, draw, simulation -> {
+            World world = simulation.world;
+            if (limited) {
+                world.limiter.start(seed % 3 == 0 ? simulation.random.nextInt(3) : Long.MAX_VALUE);
+            }
+            simulation.drains = false;
+            world.logOracle.spreadOver(3 * SECOND / 2, simulation.random.split());
+            if (seed % 4 == 3) {
+                world.logOracle.checkRefusals();
+                var _ = simulation.runWithPolls(false);
+                world.timeoutsAllowed = false;
+                return simulation.finish(SETTLE_NANOS);
+            }
+            return simulation.runWithFaults(
+                    seed % 4 == 0 ? new Restorer(world, simulation.random.split(), true)::stop : () -> {});
+        });
+    }
+
     /** On a connector whose fragments fold. One seed in eight is as {@link #runTimed}, and the others as {@link #run}. */
     public static Summary runFolded(long seed) {
         Function<SplittableRandom, Scenario> draw = seed % 5 < 2 ? FoldedScenarios::drawDeep : FoldedScenarios::draw;
@@ -332,6 +358,7 @@ public final class Simulation {
         issueOperations(4);
         checkProgress(List.of(world.shards.keySet()), settleNanos);
         drainKeyedBuffers();
+        world.logOracle.checkAtRest();
         world.clients.forEach(Client::finish);
         if (new Wiring(scenario.connector()).has(Values::regroups)) {
             // Lost outcomes and timeouts together leave the search too many ways.
@@ -393,6 +420,7 @@ public final class Simulation {
                 .arrivalBound(arrivalBound);
         history.forEach(
                 call -> checker.add(world.confirmingClients.contains(call.client()) ? call.confirming() : call));
+        world.logOracle.notes.forEach(checker::add);
         world.letterOrders.items.forEach(item -> checker.addLetter(World.NAME, item));
         Findings findings = checker.check();
         checkState(findings.violations().isEmpty(), "%s", findings.violations());

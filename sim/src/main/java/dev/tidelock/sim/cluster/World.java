@@ -39,6 +39,7 @@ final class World {
     final ChunkDisk disk;
     final Operator operator;
     final LetterOrders letterOrders;
+    final LogOracle logOracle;
     boolean timeoutsAllowed = true;
     /** Follows each item, and so makes it costly to read. */
     String padding = "";
@@ -55,6 +56,7 @@ final class World {
     /** Returns once the connector is deployed. */
     World(Scenario scenario, Pace pace, SplittableRandom random) {
         this.pace = pace;
+        this.logOracle = new LogOracle(this, scenario.connector());
         this.random = random;
         this.network = new Network(clock, pace, random.split(), shards);
         // A steady load outruns a disk that has a chunk for each item, and a keyed buffer is then behind for good.

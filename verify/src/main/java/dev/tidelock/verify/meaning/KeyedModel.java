@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What a delay, a join or jobs does, as functions of its {@link Entry entries}, which are numbered oldest first. The reference and the search both
  * use it. Time is only a lower bound: a {@linkplain #timeouts timeout} may happen whenever it is due, or stay away.
  */
-public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel, MailboxModel {
+public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel, LogModel, MailboxModel {
     /** As an entry's output: it is not ready to leave. */
     static final int INSIDE = -1;
 
@@ -153,6 +153,7 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
             case Primitive.Delay delay -> new DelayModel(delay);
             case Primitive.Join join -> new JoinModel(join);
             case Primitive.Mailbox mailbox -> new MailboxModel(mailbox);
+            case Primitive.Log log -> new LogModel(log);
             case Primitive.Jobs jobs -> new JobsModel(jobs, tickets);
         };
     }

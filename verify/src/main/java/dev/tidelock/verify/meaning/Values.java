@@ -81,6 +81,7 @@ public final class Values {
     public static boolean makes(Primitive primitive) {
         return primitive instanceof Primitive.Transformer
                 || primitive instanceof Primitive.Stamp
+                || primitive instanceof Primitive.Log
                 || primitive instanceof Primitive.Rules
                 || primitive instanceof Primitive.SyncSpout
                 || regroups(primitive);

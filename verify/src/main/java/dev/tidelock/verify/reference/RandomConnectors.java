@@ -95,7 +95,24 @@ public final class RandomConnectors {
     }
 
     private static Connector generateWithoutCalls(long seed) {
-        return generate(seed, 7, EnumSet.allOf(Feature.class), true);
+        Connector connector = generate(seed, 7, EnumSet.allOf(Feature.class), true);
+        Random random = new Random(Values.mix(seed, 1));
+        return random.nextInt(8) == 0 ? withLog(connector, random) : connector;
+    }
+
+    /** A log takes the place of the last take port, since only a port may read one. */
+    private static Connector withLog(Connector connector, Random random) {
+        List<Connector.Port> ports = new ArrayList<>(connector.ports());
+        if (ports.getLast().operation() != Operation.TAKE) {
+            return connector;
+        }
+        List<String> nodes = new ArrayList<>(connector.nodes());
+        List<Connector.Channel> channels = new ArrayList<>(connector.channels());
+        var log = new Primitive.Log(40L * random.nextInt(3), 1 + random.nextInt(3));
+        channels.add(new Connector.Channel(log, List.of(ports.removeLast().node()), List.of(nodes.size()), "log"));
+        ports.add(new Connector.Port("logged", nodes.size(), Operation.TAKE));
+        nodes.add("logged");
+        return new Connector(nodes, ports, channels);
     }
 
     private static Connector generate(long seed, int mostChannels, Set<Feature> features, boolean mixed) {

@@ -86,7 +86,7 @@ public record State(
         return keyed.getOrDefault(channel, Collections.emptySortedMap());
     }
 
-    State changed(int channel, List<KeyedModel.Change> changes) {
+    public State changed(int channel, List<KeyedModel.Change> changes) {
         SortedMap<Long, KeyedModel.Entry> entries = new TreeMap<>(entries(channel));
         changes.forEach(change -> change.applyTo(entries));
         Map<Integer, SortedMap<Long, KeyedModel.Entry>> changed = new TreeMap<>(keyed);

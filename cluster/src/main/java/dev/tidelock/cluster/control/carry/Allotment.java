@@ -89,12 +89,18 @@ public final class Allotment {
             }
         }
         for (Slot slot : slots) {
-            // Moving nothing into it takes out the item that it would start with.
-            if (sharesOf(slot).isEmpty() && slot.initial() > 0 && !sources.isEmpty()) {
+            // Moving nothing into it takes out the item that it would start with, or gives a log its offsets and
+            // cursors.
+            if (sharesOf(slot).isEmpty() && (slot.initial() > 0 || isLog(slot)) && !sources.isEmpty()) {
                 sharesOf(slot).add(new Share(sources.getFirst().name(), 0, 0));
             }
         }
         return Optional.empty();
+    }
+
+    private boolean isLog(Slot slot) {
+        Buffer buffer = buffers.get(slot.name());
+        return buffer != null && buffer.keyed() instanceof Primitive.Log;
     }
 
     private void handCell(List<Stock> sources, Holder heir) {

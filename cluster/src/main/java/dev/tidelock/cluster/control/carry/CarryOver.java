@@ -168,9 +168,9 @@ final class CarryOver {
         long count = before.register() ? count(before) : contents(before);
         boolean reseeded =
                 heir != null && heir.initial() != before.initial() && !(before.register() && contents(before) > 0);
-        if (count > 0) {
+        if (count > 0 || hasOffsets(before)) {
             carry(match, reseeded);
-            return true;
+            return count > 0;
         }
         // Credits that were used up in the old way may never come back in the new.
         reseeded |= match.spentOtherwise();
@@ -183,6 +183,12 @@ final class CarryOver {
             kept.add(match);
         }
         return false;
+    }
+
+    /** They must never restart, so such a log needs an heir though it is empty. */
+    private boolean hasOffsets(Holder holder) {
+        return succession.isLog(holder)
+                && stocks.apply(holder).stream().map(Stock::span).anyMatch(span -> span != null && span.next() > 0);
     }
 
     private void carry(Match paired, boolean reseeded) {
@@ -339,6 +345,9 @@ final class CarryOver {
     }
 
     private String holds(Holder holder) {
+        if (contents(holder) == 0 && hasOffsets(holder)) {
+            return name(holder) + " is a log with offsets and subscribers";
+        }
         return name(holder) + (holder.slots().size() > 1 ? " hold " : " holds ") + Difference.items(contents(holder));
     }
 

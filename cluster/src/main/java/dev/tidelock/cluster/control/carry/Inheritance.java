@@ -140,11 +140,13 @@ public final class Inheritance {
     /** Such a buffer counts as empty, and such a cell starts afresh. Their items go with the old part. */
     private void drop(List<String> names) {
         for (Stock stock : List.copyOf(unassigned.values())) {
-            if (stock.kind().port() || stock.items() == 0 || !names.contains(stock.name())) {
+            if (stock.kind().port() || (stock.items() == 0 && stock.span() == null) || !names.contains(stock.name())) {
                 continue;
             }
             dropped += stock.items();
-            restarts.add(Difference.holds(stock) + ", which will be dropped");
+            if (stock.items() > 0) {
+                restarts.add(Difference.holds(stock) + ", which will be dropped");
+            }
             if (stock.kind() == End.Kind.CELL) {
                 unassigned.remove(Layouts.EndName.of(stock));
             } else {

@@ -1,12 +1,14 @@
 package dev.tidelock.cluster.shard.query;
 
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.LogStatus;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.PartReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +38,10 @@ public final class BufferBacklogs {
                 end.heldBytes(),
                 delay.oldestMillis(),
                 delay.growthPerSecond(),
-                limit);
+                limit,
+                Optional.ofNullable(LogStatus.of(end, 1))
+                        .flatMap(LogStatus::laggard)
+                        .orElse(null));
     }
 
     public static List<BufferBacklog> ofEnds(Layout layout, Stream<PartReport.EndReport> ends) {
@@ -69,7 +74,8 @@ public final class BufferBacklogs {
                         backlog.bytes(),
                         backlog.oldestMs(),
                         backlog.growthPerSecond(),
-                        backlog.limit() == null ? BufferBacklog.Limit.PLACES : backlog.limit());
+                        backlog.limit() == null ? BufferBacklog.Limit.PLACES : backlog.limit(),
+                        backlog.laggard());
     }
 
     private static BufferBacklog sum(BufferBacklog one, BufferBacklog other) {
@@ -84,6 +90,7 @@ public final class BufferBacklogs {
                         : one.growthPerSecond() + other.growthPerSecond(),
                 BinaryOperator.minBy(Top.greatestFirst(BufferBacklog::limit))
                         .apply(one, other)
-                        .limit());
+                        .limit(),
+                null);
     }
 }

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 /** This server's figures for monitoring. Engines are sampled on their own threads, so that reading never waits. */
 public final class Gauges {
     private static final double NANOS_PER_SECOND = 1e9;
+    private static final int SUBSCRIBERS_LISTED = 20;
     /** An engine that is not sampled for so long has no gauges, since its old figures would pass for new ones. */
     private static final Duration SAMPLE_LIFE = Duration.ofSeconds(10);
 
@@ -230,6 +231,7 @@ public final class Gauges {
                 labels,
                 buffers.fullness()));
         buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog));
+        parts.forEach(part -> part.ends().forEach(end -> addLog(all, name, end)));
         all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
         all.add(gauge(
                 "blocked_holders",
@@ -251,6 +253,39 @@ public final class Gauges {
                 labels,
                 sum(parts, End.Kind::port, end -> end.closedToNewClients() == null ? 0 : 1)));
         all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
+    }
+
+    private static void addLog(List<Reading> all, String connector, PartReport.EndReport end) {
+        PartReport.Log log = end.keyed() == null ? null : end.keyed().log();
+        if (log == null) {
+            return;
+        }
+        Map<String, String> labels = Map.of("connector", connector, "buffer", end.name());
+        all.add(gauge("oldest_offset", "Of the items that a log keeps", labels, log.oldest()));
+        all.add(gauge("next_offset", "Of the next item to enter a log", labels, log.next()));
+        all.add(gauge("subscribers", "Names with a cursor in a log", labels, log.subscribers()));
+        all.add(new Reading(
+                "filter_failures",
+                "Items on which a subscriber's filter has failed, under this leader",
+                true,
+                labels,
+                (double) log.filterFailures()));
+        log.slowest().stream()
+                .filter(each -> !each.throwaway())
+                .limit(SUBSCRIBERS_LISTED)
+                .forEach(each -> {
+                    var named = Map.of("connector", connector, "buffer", end.name(), "client", each.client());
+                    all.add(gauge(
+                            "subscriber_lag",
+                            "Items that one of a log's slowest subscribers has yet to pass",
+                            named,
+                            each.lag()));
+                    all.add(gauge(
+                            "subscriber_lag_seconds",
+                            "How long ago the first of those came",
+                            named,
+                            each.lagMillis() / 1000));
+                });
     }
 
     private static void addBacklog(List<Reading> all, String connector, BufferBacklog backlog) {

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard.query;
 import com.google.common.collect.Lists;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.LogStatus;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
@@ -144,7 +145,10 @@ public final class Queries {
             @Nullable BufferBacklog backlog,
             @Nullable Long nextItem,
             boolean groups,
-            long itemsInGroups) {
+            long itemsInGroups,
+            @Nullable LogStatus log) {
+        private static final int SUBSCRIBERS_LISTED = 10;
+
         /** The fills that a part's ends report. */
         public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
             return ends.stream()
@@ -158,7 +162,8 @@ public final class Queries {
                             BufferBacklogs.side(end),
                             end.nextItem(),
                             end.groups(),
-                            end.groups() ? end.items() : 0));
+                            end.groups() ? end.items() : 0,
+                            LogStatus.of(end, SUBSCRIBERS_LISTED)));
         }
     }
 

@@ -43,6 +43,7 @@ public final class Story {
     /** Does once what needs real threads. */
     public static void prepare() {
         Shape.prepare();
+        Topic.prepare();
     }
 
     /** From a thread of the run. */
@@ -52,6 +53,10 @@ public final class Story {
         var _ = new Healing(stage).run();
         Disaster disaster =
                 world.mix.faulty && world.chance(0.35) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
+        if (disaster == null && world.mix.hasTopic) {
+            stage.topics.add(new Topic(stage));
+            stage.topics.forEach(Topic::begin);
+        }
         storm(stage, disaster);
         var _ = new Healing(stage).run();
         if (disaster != null && world.chance(0.3)) {
@@ -75,6 +80,7 @@ public final class Story {
             var _ = new Healing(stage).run();
         }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
+        stage.topics.forEach(topic -> verdicts.add(topic.audit()));
         stage.families.forEach(family -> verdicts.addAll(new FamilyAudit(stage, family).afterStorm()));
         if (disaster == null && world.mix.bulky) {
             stage.backups.clear();
@@ -133,6 +139,10 @@ public final class Story {
             });
         }
         stage.families.forEach(family -> startOn(stage, family));
+        for (Topic topic : stage.topics) {
+            topic.startClients();
+            whileStormy(stage, 2 * world.mix.commandEveryMillis, topic::operate);
+        }
         startFaults(stage);
         long stormNanos = world.mix.stormMillis * MILLISECOND;
         long earlyNanos = world.random.nextLong(stormNanos);
@@ -231,6 +241,7 @@ public final class Story {
 
     /** Undeploys and forgets everything, after which the servers must hold nothing. */
     private void empty(Stage stage) {
+        stage.topics.forEach(Topic::undeploy);
         stage.tenants.forEach(tenant -> {
             var answer = tenant.undeploy(true, true);
             require(
@@ -287,6 +298,7 @@ public final class Story {
         for (int i = 0; i < originals.size(); i++) {
             auditRestored(stage, stage.tenants.get(i), originals.get(i), backup, fresh);
         }
+        stage.topics.forEach(topic -> topic.auditRestored(backup.cut));
         divided.forEach(original -> new FamilyAudit(stage, stage.families.getFirst()).afterRestore(original, backup));
     }
 

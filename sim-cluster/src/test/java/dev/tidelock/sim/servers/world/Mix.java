@@ -33,6 +33,9 @@ public final class Mix {
     /** Whether heaps are so small, and items so large, that backlogs go to chunks. */
     public final boolean bulky;
 
+    /** Whether a connector with a log runs beside the others, in a run without a disaster. */
+    public final boolean hasTopic;
+
     /** How often a message or a thread is held up for long. */
     final double lateness;
 
@@ -54,6 +57,7 @@ public final class Mix {
         beginsAtEarlierLevel = dice.chance(0.25);
         copies = servers >= 5 && !beginsAtEarlierLevel && dice.chance(0.5) ? 5 : 3;
         bulky = dice.chance(0.04);
+        hasTopic = !beginsAtEarlierLevel && (bulky || dice.chance(0.4));
         lateness = faulty ? dice.pick(List.of(0.0, 0.0, 0.001, 0.005)) : 0;
         linkMillis = dice.pick(List.of(1, 5, 20));
         diskMillis = dice.pick(List.of(1, 5, 20));

@@ -1,0 +1,89 @@
+package dev.tidelock.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.LogItems;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a log has beside its {@link KeyedStore}: a cursor for each subscriber, by name, and two times.
+ * Its items lie in the queue of its input, where their numbers are their offsets.
+ */
+public final class LogStore {
+    public static final long NEVER = -1;
+
+    /** A cursor's objects here and on the leader. */
+    private static final int SUBSCRIBER_BYTES = 320;
+
+    private final Map<String, Effect.Subscribe> cursors = new LinkedHashMap<>();
+    private final Items items;
+    private final LongSupplier timeOfDay;
+    private long droppedMillis = NEVER;
+    private long newestMillis = NEVER;
+    private long heapBytes;
+
+    /** @param timeOfDay as the part has last logged it */
+    LogStore(Items items, LongSupplier timeOfDay) {
+        this.items = items;
+        this.timeOfDay = timeOfDay;
+    }
+
+    public Collection<Effect.Subscribe> cursors() {
+        return cursors.values();
+    }
+
+    public Effect.Subscribe cursor(String client) {
+        return requireNonNull(cursors.get(client));
+    }
+
+    /** See {@link Effect.LogTimes}. */
+    public long droppedMillis() {
+        return droppedMillis;
+    }
+
+    public long newestMillis() {
+        return newestMillis;
+    }
+
+    /** Of the cursors. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    /** A step brings the item. Returns it as it is stored. */
+    Value admit(Value item) {
+        newestMillis = Math.max(newestMillis, timeOfDay.getAsLong());
+        return LogItems.wrap(items.end(), newestMillis, item);
+    }
+
+    void apply(Effect.OnLog effect) {
+        switch (effect) {
+            case Effect.Subscribe cursor -> heapBytes += weight(cursor) - weight(cursors.put(cursor.client(), cursor));
+            case Effect.Advance(int face, String client, long offset) ->
+                cursors.put(client, cursor(client).at(face, offset));
+            case Effect.Unsubscribe gone -> heapBytes -= weight(cursors.remove(gone.client()));
+            case Effect.LogTimes times -> {
+                droppedMillis = times.droppedMillis();
+                newestMillis = times.newestMillis();
+            }
+        }
+    }
+
+    void describe(int face, Consumer<Effect> out) {
+        out.accept(new Effect.LogTimes(face, droppedMillis, newestMillis));
+        cursors().forEach(cursor -> out.accept(cursor.at(face, cursor.offset())));
+    }
+
+    private static long weight(Effect.@Nullable Subscribe cursor) {
+        return cursor == null
+                ? 0
+                : SUBSCRIBER_BYTES
+                        + 2L * (cursor.client().length() + cursor.where().length());
+    }
+}
