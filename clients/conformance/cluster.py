@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -32,9 +33,13 @@ def wait_until(what: str, condition: Callable[[], object]) -> None:
 
 
 def _free_ports(count: int) -> int:
-    """The first of a row of free ports, found and reserved as the server's `FreeAddresses` does."""
+    """The first of a row of free ports, found and reserved as the server's `FreeAddresses` does.
+
+    They lie just above PORT if that is set.
+    """
+    lowest, span = (int(os.environ["PORT"]), 1_000) if "PORT" in os.environ else (10_000, 10_000)
     while True:
-        first = random.randrange(10_000, 20_000)
+        first = random.randrange(lowest, lowest + span)
         try:
             with ExitStack() as reserved:
                 for port in range(first, first + count):
@@ -62,7 +67,7 @@ class Cluster:
             "TIDELOCK_SERVERS_PER_MACHINE": "8",
         }
         self._servers: dict[str, subprocess.Popen[bytes]] = {}
-        self._lanes = itertools.count(1)
+        self._lanes: defaultdict[str, Iterator[int]] = defaultdict(lambda: itertools.count(1))
 
     def __enter__(self) -> "Cluster":
         with ExitStack() as undo:
@@ -116,13 +121,18 @@ class Cluster:
         placement = f"--placement={_HERE / 'lanes.yaml'}"
         self.run("deploy", str(_HERE / f"{file}.treo"), f"--param=n={count}", placement, *more)
 
-    def new_queue(self) -> tuple[str, str]:
-        lane = next(self._lanes)
-        return f"lanes/in[{lane}]", f"lanes/out[{lane}]"
+    def deploy_divided(self, count: int, partitions: int) -> None:
+        """The lanes again, as `divided`, in partitions by the field `key`."""
+        lanes = str(_HERE / "lanes.treo")
+        self.run("deploy", lanes, f"--param=n={count}", "--name=divided", f"--partitions={partitions}", "--key=key")
 
-    def new_meeting(self) -> tuple[str, str]:
-        lane = next(self._lanes)
-        return f"lanes/give[{lane}]", f"lanes/get[{lane}]"
+    def new_queue(self, connector: str = "lanes") -> tuple[str, str]:
+        lane = next(self._lanes[connector])
+        return f"{connector}/in[{lane}]", f"{connector}/out[{lane}]"
+
+    def new_meeting(self, connector: str = "lanes") -> tuple[str, str]:
+        lane = next(self._lanes[connector])
+        return f"{connector}/give[{lane}]", f"{connector}/get[{lane}]"
 
     def connect(self, driver: Driver, **changes: object) -> Driver:
         settings: Json = {
@@ -138,7 +148,8 @@ class Cluster:
         """The server that runs the lanes, once every copy has caught up."""
         status: Json = {}
         wait_until("every copy has caught up", lambda: status.update(self._healthy_status()) or status)
-        (leader,) = {fragment["server"] for fragment in status["connectors"][0]["fragments"]}
+        (lanes,) = [connector for connector in status["connectors"] if connector["name"] == "lanes"]
+        (leader,) = {fragment["server"] for fragment in lanes["fragments"]}
         return str(leader)
 
     @contextmanager

@@ -2,9 +2,11 @@
 
 A command is one line of JSON with the field `do`, and gets one line back: `{"error": CODE, "message"}` if it failed.
 A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fields, and `seq`.
+It has `partition` unless that is 0.
 
     connect {cluster, authority, token, tokenFile?, connectTimeoutMs}: the file is read by a supplier of tokens
-    open {session, kind, port, client?, startingAt?, window?, keepOutcomes?}
+    open {session, kind, port, client?, startingAt?, window?, keepOutcomes?, partitions?}
+    where {session, value}: gives the `partition` of a put; fetch {session, timeoutMs?}: takes, and acknowledges
     put {session, value, timeoutMs?}, take {session, timeoutMs?}, repeat {session, seq, timeoutMs?}: one outcome
     submit {session, values}: starts puts; outcomes: waits for all that were started
     enqueue {session, value}: starts a put that finds no room; takes {session, count, timeoutMs?}: starts takes
@@ -13,7 +15,7 @@ A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fi
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
     receipt {session}: waits for it, and gives `saved`
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}
-    flood {session, value, count}, drain {session, value, count}, clock: for timing
+    flood {session, values, count}, drain {session, values, count}, clock: for timing; the values come in turn
 """
 
 import json

@@ -1,4 +1,5 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -78,6 +79,14 @@ public final class Driver {
             case "open" -> reply = open(command);
             case "put" -> reply = describe(((PortWriter) session).put(payload(command.get("value")), timeout));
             case "take" -> reply = describe(((PortReader) session).take(timeout));
+            case "where" -> reply = Map.of("partition", ((PortWriter) session).partitionOf(payload(command.get("value"))));
+            case "fetch" -> {
+                Outcome taken = ((PortReader) session).take(timeout);
+                if (taken instanceof Outcome.Completed) {
+                    ((PortReader) session).acknowledge(taken);
+                }
+                reply = describe(taken);
+            }
             case "repeat" -> reply = describe(((PortWriter) session).repeat(seq, timeout));
             case "kept" -> reply = ((PortWriter) session).keptOutcomes().stream().map(Driver::describe).toList();
             case "submit" -> command.get("values").forEach(value -> submit((PortWriter) session, payload(value)));
@@ -102,8 +111,8 @@ public final class Driver {
             case "save" -> session.saveDone().join();
             case "receipt" -> reply = Map.of("saved", session.receipt().join());
             case "close" -> session.close();
-            case "flood" -> flood((PortWriter) session, payload(command.get("value")), count);
-            case "drain" -> drain((PortReader) session, payload(command.get("value")), count);
+            case "flood" -> flood((PortWriter) session, payloads(command), count);
+            case "drain" -> drain((PortReader) session, payloads(command), count);
             case "clock" -> {
                 Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
                 reply = Map.of("cpuSeconds", cpu.toNanos() / 1e9);
@@ -145,11 +154,17 @@ public final class Driver {
         if (command.path("keepOutcomes").asBoolean()) {
             options = options.keepingOutcomes();
         }
+        if (command.has("partitions")) {
+            options = options.inPartitions(command.get("partitions").valueStream().map(JsonNode::asInt).collect(toSet()));
+        }
         options = options.withWindow(command.path("window").asInt(SessionOptions.MAX_WINDOW));
         String port = command.get("port").asText();
         boolean writes = command.get("kind").asText().equals("writer");
         PortSession session = writes ? cluster.writer(port, options) : cluster.reader(port, options);
         sessions.put(command.get("session").asText(), session);
+        if (session.partitionIndexes().size() > 1) {
+            return Map.of("client", session.client());
+        }
         return Map.of(
                 "client", session.client(),
                 "nextSeq", session.nextSeq(),
@@ -186,30 +201,34 @@ public final class Driver {
                 throw error;
             }
             handle.accept((Outcome) word);
-            reader.acknowledge(((Outcome) word).seq());
+            reader.acknowledge((Outcome) word);
         }
     }
 
-    private void drain(PortReader reader, Payload value, int count) throws InterruptedException {
+    private void drain(PortReader reader, List<Payload> values, int count) throws InterruptedException {
         iterate(reader, count, taken -> {
-            if (!((Outcome.Completed) taken).item().equals(value)) {
+            if (!values.contains(((Outcome.Completed) taken).item())) {
                 throw new IllegalStateException("another item came");
             }
         });
     }
 
-    private static void flood(PortWriter writer, Payload value, int count) {
+    private static void flood(PortWriter writer, List<Payload> values, int count) {
         Callback ignore = new Listener(word -> {});
         for (int i = 1; i < count; i++) {
-            writer.put(value, null, ignore);
+            writer.put(values.get(i % values.size()), null, ignore);
         }
-        if (!(writer.put(value) instanceof Outcome.Completed)) {
+        if (!(writer.put(values.get(0)) instanceof Outcome.Completed)) {
             throw new IllegalStateException("the last put did not complete");
         }
     }
 
     private static Duration millis(JsonNode command, String field) {
         return Duration.ofMillis(command.get(field).asLong());
+    }
+
+    private static List<Payload> payloads(JsonNode command) {
+        return command.get("values").valueStream().map(Driver::payload).toList();
     }
 
     private static Payload payload(JsonNode value) {
@@ -219,6 +238,14 @@ public final class Driver {
     }
 
     private static Object describe(Outcome outcome) {
+        Map<String, Object> described = new HashMap<>(fields(outcome));
+        if (outcome.partition() != 0) {
+            described.put("partition", outcome.partition());
+        }
+        return described;
+    }
+
+    private static Map<String, Object> fields(Outcome outcome) {
         if (outcome instanceof Outcome.Refused refused) {
             return Map.of("outcome", "refused", "seq", refused.seq(), "reason", refused.reason());
         }

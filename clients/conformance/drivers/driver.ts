@@ -37,8 +37,9 @@ function toValue(value: Value): unknown {
 }
 
 function describe(outcome: Outcome | Taken): object {
-  if (outcome.outcome !== "completed") return outcome;
-  const described = { outcome: outcome.outcome, seq: outcome.seq, step: outcome.stepId };
+  const partition = outcome.partition || undefined;
+  if (outcome.outcome !== "completed") return { ...outcome, partition };
+  const described = { outcome: outcome.outcome, seq: outcome.seq, partition, step: outcome.stepId };
   if (!("item" in outcome)) return described;
   const { item } = outcome;
   return {
@@ -58,7 +59,7 @@ async function iterate(command: Command, handle: (taken: Taken) => void): Promis
   let left = command.count;
   for await (const taken of source) {
     handle(taken);
-    source.acknowledge(taken.seq);
+    source.acknowledge(taken);
     if (--left === 0) return;
   }
 }
@@ -75,11 +76,18 @@ const commands: Record<string, (command: Command) => unknown> = {
     assert(cluster);
     const session = await cluster[command.kind](command.port, command);
     sessions.set(command.session, session);
+    if (session.partitionIndexes.length > 1) return { client: session.client };
     const { client, nextSeq, doneAtOpen, nextSeqAtOpen } = session;
     return { client, nextSeq, doneAtOpen, nextSeqAtOpen };
   },
   put: async (command) => describe(await writer(command).put(toValue(command.value), command)),
   take: async (command) => describe(await reader(command).take(command)),
+  where: (command) => ({ partition: writer(command).partitionOf(toValue(command.value)) }),
+  async fetch(command) {
+    const taken = await reader(command).take(command);
+    if (taken.outcome === "completed") reader(command).acknowledge(taken);
+    return describe(taken);
+  },
   repeat: async (command) => describe(await writer(command).repeat(command.seq, command)),
   kept: async (command) => (await writer(command).keptOutcomes()).map(describe),
   submit(command) {
@@ -105,16 +113,16 @@ const commands: Record<string, (command: Command) => unknown> = {
   close: (command) => reader(command).close(),
   async flood(command) {
     const target = writer(command);
-    const value = toValue(command.value);
+    const values = command.values.map(toValue);
     for (let count = 1; count < command.count; count++) {
       if (target.room === 0) await target.ready();
-      void target.put(value);
+      void target.put(values[count % values.length]);
     }
-    assert.equal((await target.put(value)).outcome, "completed");
+    assert.equal((await target.put(values[0])).outcome, "completed");
   },
   drain(command) {
-    const { bytes } = toValue(command.value) as Payload;
-    return iterate(command, (taken) => assert(Buffer.compare(taken.item.bytes, bytes) === 0));
+    const known = command.values.map((value) => (toValue(value) as Payload).bytes);
+    return iterate(command, (taken) => assert(known.some((bytes) => Buffer.compare(taken.item.bytes, bytes) === 0)));
   },
   clock: () => ({ cpuSeconds: (process.cpuUsage().user + process.cpuUsage().system) / 1e6 }),
 };

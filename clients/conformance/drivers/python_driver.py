@@ -9,12 +9,14 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import cycle, islice
 from pathlib import Path
 from typing import Any
 
 import tidelock
 import tidelock.aio
 from tidelock import Completed, Outcome, Payload, TidelockError
+from tidelock._threads import LOCK
 
 Json = dict[str, Any]
 
@@ -29,9 +31,12 @@ def to_value(value: Json) -> object:
 
 
 def describe(outcome: Outcome) -> Json:
+    described: Json = {"outcome": type(outcome).__name__.lower(), "seq": outcome.seq}
+    if outcome.partition:
+        described["partition"] = outcome.partition
     if not isinstance(outcome, Completed):
-        return {"outcome": type(outcome).__name__.lower(), "seq": outcome.seq, "reason": outcome.reason}
-    described: Json = {"outcome": "completed", "seq": outcome.seq, "step": outcome.step_id}
+        return {**described, "reason": outcome.reason}
+    described["step"] = outcome.step_id
     if outcome.value is not None:
         described["value"] = {"hex": outcome.item.data.hex()} if outcome.item.opaque else {"json": outcome.item.text()}
     return described
@@ -39,6 +44,10 @@ def describe(outcome: Outcome) -> Json:
 
 def failure(error: Exception) -> Json:
     return {"error": error.code.name if isinstance(error, TidelockError) else "ARGUMENT", "message": str(error)}
+
+
+def _timeout(command: Json) -> float | None:
+    return float(command["timeoutMs"]) / 1000 if "timeoutMs" in command else None
 
 
 class Driver:
@@ -71,8 +80,11 @@ class Driver:
             starting_at=command.get("startingAt"),
             window=command.get("window", 32_768),
             keep_outcomes=command.get("keepOutcomes", False),
+            partitions=command.get("partitions"),
         )
         session = self.sessions[command["session"]] = await result_of(opening)
+        if len(session.partition_indexes) > 1:
+            return {"client": session.client}
         return {
             "client": session.client,
             "nextSeq": session.next_seq,
@@ -85,6 +97,15 @@ class Driver:
 
     async def take(self, command: Json) -> Json:
         return await self._timed_call(command, "take")
+
+    async def where(self, command: Json) -> Json:
+        return {"partition": self.sessions[command["session"]].partition_of(to_value(command["value"]))}
+
+    async def fetch(self, command: Json) -> Json:
+        reader = self.sessions[command["session"]]
+        if isinstance(taken := await result_of(reader.take(_timeout(command))), Completed):
+            reader.acknowledge(taken)
+        return describe(taken)
 
     async def repeat(self, command: Json) -> Json:
         return await self._timed_call(command, "repeat", command["seq"])
@@ -99,16 +120,16 @@ class Driver:
     async def enqueue(self, command: Json) -> None:
         writer = self.sessions[command["session"]]
         self._start(writer.put, to_value(command["value"]))
-        while not writer._session.putters.backlog:
+        while not writer._partitions.only().putters.backlog:
             await asyncio.sleep(0.001)
 
     async def takes(self, command: Json) -> None:
-        timeout = command["timeoutMs"] / 1000 if "timeoutMs" in command else None
+        timeout = _timeout(command)
         reader = self.sessions[command["session"]]
 
         def waiting() -> set[object]:
-            with reader._session.lock:
-                return set(reader._session.takers._waiting)
+            with LOCK:
+                return set((reader._partitions.gathering or reader._partitions.only().takers)._waiting)
 
         for _ in range(command["count"]):
             earlier = waiting()
@@ -158,18 +179,18 @@ class Driver:
         await result_of(self.sessions[command["session"]].close())
 
     async def flood(self, command: Json) -> None:
-        writer, value = self.sessions[command["session"]], to_value(command["value"])
-        for _ in range(command["count"] - 1):
+        writer, values = self.sessions[command["session"]], cycle(map(to_value, command["values"]))
+        for value in islice(values, command["count"] - 1):
             started = writer.submit(value)
             if not self.blocking:
                 await started
-        assert isinstance(await result_of(writer.put(value)), Completed)
+        assert isinstance(await result_of(writer.put(next(values))), Completed)
 
     async def drain(self, command: Json) -> None:
-        data = command["value"]["json"].encode()
+        known = {value["json"].encode() for value in command["values"]}
 
         def check(taken: Completed) -> None:
-            assert taken.item.data == data
+            assert taken.item.data in known
 
         await self._iterate(command, check)
 
@@ -183,7 +204,7 @@ class Driver:
             self.started.append(asyncio.create_task(call(argument)))
 
     async def _timed_call(self, command: Json, method: str, *arguments: object) -> Json:
-        timeout = command["timeoutMs"] / 1000 if "timeoutMs" in command else None
+        timeout = _timeout(command)
         return describe(await result_of(getattr(self.sessions[command["session"]], method)(*arguments, timeout)))
 
     async def _iterate(self, command: Json, handle: Callable[[Completed], None]) -> None:
@@ -191,7 +212,7 @@ class Driver:
         for _ in range(command["count"]):
             taken = next(reader) if self.blocking else await anext(reader)
             handle(taken)
-            reader.acknowledge(taken.seq)
+            reader.acknowledge(taken)
 
 
 async def main() -> None:

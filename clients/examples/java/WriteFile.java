@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** WriteFile PORT FILE: puts each line of a JSON Lines file exactly once, however often it is killed and run. */
@@ -23,18 +26,25 @@ public final class WriteFile {
         // The name stands for this very content, so the lines that it has put cannot be those of another file.
         byte[] digest = MessageDigest.getInstance("SHA-256").digest(content.getBytes(UTF_8));
         PortWriter writer = cluster.writer(args[0], "file-" + HexFormat.of().formatHex(digest));
-        System.err.println("earlier runs sent " + (writer.nextSeq() - 1) + " of " + lines.size() + " lines");
-        // Line n is always seq n, so the cluster knows where to go on. A timeout would use up a number without its
-        // line.
-        List<CompletableFuture<Outcome>> puts = lines.stream()
-                .skip(writer.nextSeq() - 1)
-                .map(line -> writer.putAsync(Payload.json(line)))
-                .toList();
-        for (CompletableFuture<Outcome> put : puts) {
-            if (put.join() instanceof Outcome.Refused refused) {
-                System.err.println("line " + refused.seq() + " was refused: " + refused.reason());
+        // A partition's nth line is always its seq n, so the cluster knows where to go on. A port without partitions
+        // has one.
+        Map<Integer, Long> sent = new HashMap<>();
+        writer.partitionIndexes().forEach(index -> sent.put(index, writer.partition(index).nextSeq() - 1));
+        long total = sent.values().stream().reduce(0L, Long::sum);
+        System.err.println("earlier runs sent " + total + " of " + lines.size() + " lines");
+        Map<Integer, CompletableFuture<Outcome>> puts = new LinkedHashMap<>();
+        for (int number = 1; number <= lines.size(); number++) {
+            Payload value = Payload.json(lines.get(number - 1));
+            if (sent.merge(writer.partitionOf(value), -1L, Long::sum) < 0) {
+                // A timeout would use up a number without its line.
+                puts.put(number, writer.putAsync(value));
             }
         }
+        puts.forEach((number, put) -> {
+            if (put.join() instanceof Outcome.Refused refused) {
+                System.err.println("line " + number + " was refused: " + refused.reason());
+            }
+        });
         cluster.close();
     }
 }

@@ -6,27 +6,31 @@ import { connect } from "tidelock";
 const [port, path] = process.argv.slice(2);
 if (!port || !path) throw new Error("usage: keep-ledger PORT LEDGER");
 
-// Each line is SEQ, a tab and the item. A crash may have torn the last one. One character is one byte here.
+// Each line is SEQ, with @PARTITION unless that is 0, a tab and the item. A crash may have torn the last one.
+// One character is one byte here.
 const ledger = await open(path, "a+");
 const saved = await ledger.readFile();
 await ledger.truncate(saved.lastIndexOf("\n") + 1);
 const lines = saved.toString("latin1").split("\n").slice(0, -1);
 const savedLines = new Set(lines);
-const lastSeq = Number.parseInt(lines.at(-1) ?? "0", 10);
+const lastSeqs = new Map(lines.map((line) => [Number(/^\d+@(\d+)/.exec(line)?.[1] ?? 0), Number.parseInt(line, 10)]));
 
 const reader = await connect().reader(port, { client: "ledger" });
-if (lastSeq >= reader.nextSeqAtOpen) {
-  throw new Error(`${path} is ahead of the cluster, whose numbers have begun anew: start a new ledger`);
+for (const [index, seq] of lastSeqs) {
+  if (seq >= (await reader.partition(index)).nextSeqAtOpen) {
+    throw new Error(`${path} is ahead of the cluster, whose numbers have begun anew: start a new ledger`);
+  }
 }
 for await (const taken of reader) {
-  const line = `${taken.seq}\t${Buffer.from(taken.item.bytes).toString("latin1").replaceAll("\n", " ")}`;
+  const number = taken.partition === 0 ? taken.seq : `${taken.seq}@${taken.partition}`;
+  const line = `${number}\t${Buffer.from(taken.item.bytes).toString("latin1").replaceAll("\n", " ")}`;
   // An item that was saved but not yet acknowledged comes again, with the same seq.
-  if (taken.seq > lastSeq) {
+  if (taken.seq > (lastSeqs.get(taken.partition) ?? 0)) {
     // The seq and the item's effect are saved in one write. With a database, use one transaction.
     await ledger.appendFile(`${line}\n`, "latin1");
     await ledger.sync();
   } else if (!savedLines.has(line)) {
-    throw new Error(`${path} does not have the item of seq ${taken.seq}: start a new ledger`);
+    throw new Error(`${path} does not have the item of seq ${number}: start a new ledger`);
   }
-  reader.acknowledge(taken.seq);
+  reader.acknowledge(taken);
 }

@@ -55,8 +55,15 @@ export class Answers {
       const stepId = toStepId(step);
       const value = run.values?.[index];
       const word: Completed | Taken = value
-        ? { outcome: "completed", seq, stepId, negotiated, item: new Payload(value, run.opaque ?? false) }
-        : { outcome: "completed", seq, stepId, negotiated };
+        ? {
+            outcome: "completed",
+            seq,
+            partition: this.#window.partition,
+            stepId,
+            negotiated,
+            item: new Payload(value, run.opaque ?? false),
+          }
+        : { outcome: "completed", seq, partition: this.#window.partition, stepId, negotiated };
       bytes += value?.length ?? 0;
       this.#window.settle(operation, word);
     });
@@ -70,7 +77,7 @@ export class Answers {
     const operation = this.#waiting(seq);
     if (operation === undefined) return false;
     if (typeof answer.refused === "string") {
-      this.#end(operation, { outcome: "refused", seq, reason: answer.refused });
+      this.#end(operation, { outcome: "refused", seq, partition: this.#window.partition, reason: answer.refused });
       return false;
     }
     if (this.gapError && seq > this.#gapSeq) {
@@ -179,7 +186,12 @@ export class Answers {
   #tellUnknown(operation: Operation, reason: string): void {
     if (operation.call === undefined || operation.reported || operation.giveUpAtMs === Infinity) return;
     operation.giveUpAtMs = Infinity;
-    this.#listener.onUnknown(operation.call, { outcome: "unknown", seq: operation.seq, reason });
+    this.#listener.onUnknown(operation.call, {
+      outcome: "unknown",
+      seq: operation.seq,
+      partition: this.#window.partition,
+      reason,
+    });
   }
 
   #waiting(seq: number): Operation | undefined {

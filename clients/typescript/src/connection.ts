@@ -1,19 +1,56 @@
 import { TidelockError } from "./errors.js";
 import type { ClusterSettings, SessionSettings } from "./options.js";
+import { closeAll, Partitions } from "./partitions.js";
+import { portIn, Routing } from "./routing.js";
 import { Servers } from "./servers.js";
-import { Session } from "./session.js";
+import { Session, wrongDirection } from "./session.js";
+import { type Epoch, PartitionedError } from "./wire.js";
 
 /** The sessions that share sockets to one cluster. */
 export class Connection {
   readonly #servers: Servers;
-  #sessions: Session[] = [];
+  readonly #sessions = new Set<Session>();
   #closed = false;
 
   constructor(settings: ClusterSettings) {
     this.#servers = new Servers(settings);
   }
 
-  async open(port: string, settings: SessionSettings, puts: boolean): Promise<Session> {
+  /** With several partitions it waits for none, so that one which is down holds up no other. */
+  async open(port: string, settings: SessionSettings, puts: boolean): Promise<Partitions> {
+    const whole = this.#start(port, settings, puts);
+    await whole.opened();
+    if (!(whole.failure instanceof PartitionedError)) {
+      whole.requireOpen();
+      if (settings.partitions?.some((index) => index !== whole.window.partition)) {
+        await whole.close();
+        throw new TidelockError("BAD_REQUEST", `${port} is not divided into partitions`);
+      }
+      return new Partitions(port, settings, [whole], undefined, puts);
+    }
+    const { partitioning } = whole.failure;
+    if (Boolean(partitioning.isPutPort) !== puts) throw wrongDirection(port, puts);
+    const routing = new Routing(port, partitioning);
+    const indexes = chosenIndexes(port, routing, settings, puts);
+    const sessions = indexes.map((index) =>
+      this.#start(portIn(port, index), settings, puts, partitioning.epoch ?? 0, indexes.length > 1),
+    );
+    const partitions = new Partitions(port, settings, sessions, routing, puts);
+    await partitions.single?.opened();
+    partitions.single?.requireOpen();
+    return partitions;
+  }
+
+  async close(): Promise<void> {
+    this.#closed = true;
+    try {
+      await closeAll([...this.#sessions].filter((session) => !session.failure));
+    } finally {
+      this.#servers.close();
+    }
+  }
+
+  #start(port: string, settings: SessionSettings, puts: boolean, epoch: Epoch = 0, patient = false): Session {
     if (this.#closed) throw new TidelockError("CLOSED", "the connection is closed");
     // An earlier opening may have been given up. If it went on, it could reach the cluster last, and end this one.
     for (const earlier of this.#sessions) {
@@ -22,18 +59,30 @@ export class Connection {
         earlier.end(new TidelockError("SUPERSEDED", `${settings.client} has opened ${port} again`));
       }
     }
-    const session = new Session(this.#servers, port, settings, puts);
-    this.#sessions = [...this.#sessions.filter((other) => !other.failure), session];
-    while (!session.atOpen && !session.failure) await session.changed();
-    session.requireOpen();
+    const session = new Session(this.#servers, port, settings, puts, epoch, patient);
+    session.onEnd = (error) => this.#onEnd(session, error);
+    if (!session.failure) this.#sessions.add(session);
     return session;
   }
 
-  async close(): Promise<void> {
-    this.#closed = true;
-    const closing = this.#sessions.filter((session) => !session.failure).map((session) => session.close());
-    await Promise.allSettled(closing);
-    this.#servers.close();
-    await Promise.all(closing);
+  /** A name has one user. So once another has taken it over anywhere, this one must not take it back elsewhere. */
+  #onEnd(session: Session, error: TidelockError): void {
+    this.#sessions.delete(session);
+    if (error.code !== "SUPERSEDED" || !session.atOpen) return;
+    for (const other of this.#sessions) {
+      if (other.settings === session.settings && !other.atOpen) other.end(error);
+    }
   }
+}
+
+function chosenIndexes(port: string, routing: Routing, settings: SessionSettings, puts: boolean): readonly number[] {
+  const chosen = settings.partitions ?? Array.from({ length: routing.count }, (_, index) => index);
+  const missing = chosen.find((index) => index >= routing.count);
+  if (missing !== undefined) {
+    throw new TidelockError("NOT_FOUND", `${port} has the partitions 0 to ${routing.count - 1}, and no ${missing}`);
+  }
+  if (!(puts && routing.byWriter)) return chosen;
+  const own = routing.ofKey(settings.client);
+  if (chosen.includes(own)) return [own];
+  throw new TidelockError("WRONG_PARTITION", `the puts of ${settings.client} belong to partition ${own}`);
 }

@@ -16,6 +16,9 @@ export type Code =
   | "FORGOTTEN"
   // The cluster has been restored or adopted, or is another one. It may lack what this session did.
   | "OTHER_CLUSTER"
+  | "WRONG_PARTITION"
+  // The connector's partitions or key have changed. Unanswered operations may or may not have happened.
+  | "REPARTITIONED"
   | "UNREACHABLE"
   // The session has ended. Unanswered operations may or may not have happened.
   | "CLOSED"
@@ -54,6 +57,6 @@ export function rulesOut(error: TidelockError, seq: number): boolean {
 /** What the end of a session by this error means for an operation that was sent and not answered. */
 export function inDoubt(error: TidelockError): TidelockError {
   if (error.code === "FORGOTTEN") return new OutcomeErasedError(error.code, error.message);
-  if (["SUPERSEDED", "OTHER_CLUSTER", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
+  if (["SUPERSEDED", "OTHER_CLUSTER", "REPARTITIONED", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
   return new TidelockError("CLOSED", `the session ended before the outcome was known: ${error.message}`);
 }

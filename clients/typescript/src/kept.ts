@@ -28,13 +28,25 @@ export function readKeptPuts(session: Session): Promise<(Completed | Refused)[]>
         for (const run of response.completed) {
           run.steps?.forEach((step, index) => {
             const seq = toNumber(run.firstSeq) + index;
-            outcomes.push({ outcome: "completed", seq, stepId: toStepId(step), negotiated: run.negotiated ?? false });
+            outcomes.push({
+              outcome: "completed",
+              seq,
+              partition: session.window.partition,
+              stepId: toStepId(step),
+              negotiated: run.negotiated ?? false,
+            });
             unanswered--;
           });
         }
         // One that is rejected was released meanwhile.
         for (const { seq, refused } of response.notCompleted) {
-          if (typeof refused === "string") outcomes.push({ outcome: "refused", seq: toNumber(seq), reason: refused });
+          if (typeof refused === "string")
+            outcomes.push({
+              outcome: "refused",
+              seq: toNumber(seq),
+              partition: session.window.partition,
+              reason: refused,
+            });
           unanswered--;
         }
         if (unanswered === 0 && !(leaving && response.opened)) {

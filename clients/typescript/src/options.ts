@@ -32,6 +32,8 @@ export interface SessionOptions {
   window?: number | undefined;
   /** Never says done, and leaves other sessions of the name alone, like a request over HTTP. */
   keepOutcomes?: boolean | undefined;
+  /** Those of the connector's partitions to use. Default: all. */
+  partitions?: readonly number[] | undefined;
 }
 
 /** Cluster options that have been checked and completed. */
@@ -113,9 +115,16 @@ export class SessionSettings {
   readonly stay: boolean;
   readonly acceptsFeeds: boolean;
   readonly ephemeral: boolean;
+  /** In order. */
+  readonly partitions: readonly number[] | undefined;
 
   /** The cluster erases a worker's name by itself, once the session is gone. */
-  constructor({ client, startingAt, window = MAX_WINDOW, keepOutcomes = false }: SessionOptions, forWorker = false) {
+  constructor(options: SessionOptions, forWorker = false) {
+    const { client, startingAt, window = MAX_WINDOW, keepOutcomes = false, partitions } = options;
+    if (partitions && !(partitions.length > 0 && partitions.every((index) => Number.isInteger(index) && index >= 0))) {
+      throw new RangeError(`a session needs partitions, which count from 0, and not [${partitions}]`);
+    }
+    this.partitions = partitions && [...new Set(partitions)].sort((a, b) => a - b);
     if (client === "") throw new RangeError("a client's name cannot be empty");
     if (startingAt !== undefined && !(Number.isSafeInteger(startingAt) && startingAt >= 1)) {
       throw new RangeError(`seq starts at 1, so it cannot be ${startingAt}`);

@@ -52,16 +52,21 @@ export class Putters implements Listener {
   }
 
   cancel(): void {
-    this.endBacklog(Infinity, () => CANCELLED);
+    this.endBacklog(Infinity, () => ({ ...CANCELLED, partition: this.#window.partition }));
   }
 
   /** Ends the waits that have no operation of their own. Returns whether a timeout is left. */
-  expire(nowMs: number, noRoom: () => TidelockError): boolean {
+  expire(nowMs: number, noRoom: () => Word): boolean {
     this.endBacklog(nowMs, noRoom);
     for (const [seq, repeat] of this.#repeats) {
       if (nowMs < repeat.deadlineMs) continue;
       this.#repeats.delete(seq);
-      repeat.caller({ outcome: "unknown", seq, reason: "the cluster has still not settled it" });
+      repeat.caller({
+        outcome: "unknown",
+        seq,
+        partition: this.#window.partition,
+        reason: "the cluster has still not settled it",
+      });
     }
     return this.backlog.length > 0 || this.#repeats.size > 0;
   }

@@ -1,3 +1,4 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { Answers } from "./answers.js";
 import { Done } from "./done.js";
 import { TidelockError } from "./errors.js";
@@ -6,11 +7,12 @@ import type { SessionSettings } from "./options.js";
 import { Pacer } from "./pacer.js";
 import { Putters } from "./putters.js";
 import { Receipts } from "./receipts.js";
+import { indexIn } from "./routing.js";
 import type { Servers } from "./servers.js";
 import { Takers } from "./takers.js";
 import { type Payload, toPayload } from "./values.js";
-import { type Call, Operation, Window } from "./window.js";
-import { type Opened, type Request, type Response, toNumber } from "./wire.js";
+import { type Call, MAX_PUT_BYTES, Operation, Window } from "./window.js";
+import { type Epoch, type Opened, type Request, type Response, toNumber } from "./wire.js";
 
 const LAZY_DONE_TICKS = 500 / TICK_MS;
 const EXPIRY_TICKS = 100 / TICK_MS;
@@ -18,6 +20,11 @@ const CLOSE_TICKS = 5_000 / TICK_MS;
 /** Closing waits less for a name, and for puts that it has left uncancelled. */
 const LEAVE_TICKS = 1_000 / TICK_MS;
 const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
+
+export function wrongDirection(port: string, puts: boolean): TidelockError {
+  const advice = puts ? "is an output: take from it" : "is an input: put to it";
+  return new TidelockError("WRONG_DIRECTION", `${port} ${advice}`);
+}
 
 /**
  * One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream. Closing
@@ -28,6 +35,9 @@ export class Session implements Listener {
   readonly takers: Takers;
   atOpen: Opened | undefined;
   failure: TidelockError | undefined;
+  /** Called whenever `changed` resolves. */
+  onProgress: (() => void) | undefined;
+  onEnd: ((error: TidelockError) => void) | undefined;
 
   readonly #puts: boolean;
   readonly #putters: Putters;
@@ -39,6 +49,7 @@ export class Session implements Listener {
   readonly #timer = setInterval(() => this.#tick(), TICK_MS);
   readonly #watchers: (() => void)[] = [];
   #firstSeq = 1;
+  #unnumberedBytes = 0;
   /** Whether `close` has nothing more to say of done. */
   #doneAccountedFor = false;
   #ticks = 0;
@@ -60,14 +71,17 @@ export class Session implements Listener {
   #leaveAnswered = false;
   #withdrawing = false;
 
+  /** A `patient` session is one of several partitions. It takes calls at once, and opens however late. */
   constructor(
     readonly servers: Servers,
     readonly port: string,
     readonly settings: SessionSettings,
     puts: boolean,
+    partitionEpoch: Epoch = 0,
+    private readonly patient = false,
   ) {
     this.#puts = puts;
-    this.window = new Window(settings.window);
+    this.window = new Window(indexIn(port));
     this.#putters = new Putters(port, this.window, settings.resume);
     this.takers = new Takers(this.window);
     const callers = puts ? this.#putters : this.takers;
@@ -77,7 +91,7 @@ export class Session implements Listener {
     const near = servers.settings.addresses[0] ?? "";
     const direction = resume ? { isPutPort: puts } : {};
     const confirm = ephemeral && !puts;
-    const open = { port, client, resume, ephemeral, stay, confirm, acceptsFeeds, near, ...direction };
+    const open = { port, client, resume, ephemeral, stay, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
     this.#link = new Link(servers, open, this);
     this.#link.askNext();
   }
@@ -91,7 +105,22 @@ export class Session implements Listener {
   }
 
   room(): number {
-    return Math.max(0, this.window.room() + this.takers.spare());
+    if (this.atOpen) return Math.max(0, this.window.room() + this.takers.spare());
+    return this.#unnumberedBytes < MAX_PUT_BYTES ? Math.max(0, this.settings.window - this.#putters.backlog.length) : 0;
+  }
+
+  unsettled(): number {
+    return this.atOpen ? this.window.unsettled : this.#putters.backlog.length;
+  }
+
+  /** Resolves once it has opened or failed. */
+  async opened(): Promise<void> {
+    while (!this.atOpen && !this.failure) await this.changed();
+  }
+
+  unreachable(): TidelockError {
+    const place = `${this.port} at ${this.servers.settings.addresses}`;
+    return new TidelockError("UNREACHABLE", `cannot open ${place}: ${this.#link.trouble()}`);
   }
 
   /** Resolves after the next answers, acknowledgement or end. */
@@ -99,15 +128,20 @@ export class Session implements Listener {
     return new Promise((resolve) => this.#watchers.push(resolve));
   }
 
+  whyNotOpen(): TidelockError | undefined {
+    return this.isClosing ? this.#closed() : (this.failure ?? this.#answers.gapError);
+  }
+
   requireOpen(): void {
-    if (this.isClosing) throw this.#closed();
-    const error = this.failure ?? this.#answers.gapError;
+    const error = this.whyNotOpen();
     if (error) throw error;
   }
 
   put(value: unknown, call: Call): void {
     this.requireOpen();
-    this.#putters.backlog.push(new Operation(this.#encode(value), call));
+    const payload = this.#encode(value);
+    if (!this.atOpen) this.#unnumberedBytes += payload.bytes.length;
+    this.#putters.backlog.push(new Operation(payload, call));
     this.#putters.admit();
     this.#submitted(call);
   }
@@ -119,8 +153,8 @@ export class Session implements Listener {
   }
 
   /** Starts takes that no caller waits for yet. The window must have room. */
-  takeAhead(count: number): void {
-    for (let left = count; left > 0; left--) this.takers.start(undefined);
+  takeAhead(count: number, deadlineMs = Infinity): void {
+    for (let left = count; left > 0; left--) this.takers.start(undefined, deadlineMs);
     this.#flushSoon();
   }
 
@@ -167,6 +201,10 @@ export class Session implements Listener {
 
   /** Fails, once, if the session has ended with the done of a durable name unsaved. */
   async close(): Promise<void> {
+    if (!this.atOpen && !this.settings.forgetOnClose && this.unsettled() > 0) {
+      // A named writer cancels no put, so it gives these a moment to get numbers.
+      await Promise.race([this.opened(), sleep(LEAVE_TICKS * TICK_MS, 0, { ref: false })]);
+    }
     if (!this.isClosing && !this.failure) {
       this.#closingSince = this.#ticks;
       this.#closedUnopened = this.atOpen === undefined;
@@ -179,6 +217,7 @@ export class Session implements Listener {
       } else {
         this.cancel();
       }
+      this.onProgress?.();
     }
     while (!this.failure) await this.changed();
     const unsaved = !(this.#doneAccountedFor || this.settings.forgetOnClose || this.#done.isSaved());
@@ -188,8 +227,7 @@ export class Session implements Listener {
 
   onOpened(opened: Opened): void {
     if (opened.isPutPort !== this.#puts) {
-      const advice = this.#puts ? "is an output: take from it" : "is an input: put to it";
-      this.end(new TidelockError("WRONG_DIRECTION", `${this.port} ${advice}`));
+      this.end(wrongDirection(this.port, this.#puts));
       return;
     }
     if (this.atOpen === undefined) {
@@ -197,7 +235,7 @@ export class Session implements Listener {
       this.atOpen = opened;
       const resumeAt = this.#puts || keepOutcomes ? toNumber(opened.nextSeq) : toNumber(opened.done) + 1;
       this.#firstSeq = startingAt ?? resumeAt;
-      this.window.startAt(this.#firstSeq);
+      this.window.startAt(this.#firstSeq, this.settings.window);
       this.takers.ownFrom = startingAt === undefined ? toNumber(opened.nextSeq) : 0;
       this.#done.saved(toNumber(opened.done));
     }
@@ -240,6 +278,7 @@ export class Session implements Listener {
     this.#done.fail(error);
     this.#receipts.fail(error);
     this.#progressed();
+    this.onEnd?.(error);
   }
 
   #apply(response: Response): void {
@@ -299,6 +338,7 @@ export class Session implements Listener {
     this.#putters.admit();
     if (!this.failure && !this.#answers.gapError) this.takers.startTakes();
     if (this.window.unsent > 0 || !this.isOpen || this.#done.isUrgent()) this.#flushSoon();
+    this.onProgress?.();
     if (this.#watchers.length > 0) {
       for (const watcher of this.#watchers.splice(0)) watcher();
     }
@@ -381,14 +421,17 @@ export class Session implements Listener {
       const nowMs = performance.now();
       const full = `not sent: too many operations on ${this.port} are unanswered or unacknowledged`;
       const callers = this.#puts ? this.#putters : this.takers;
-      const callersWait = callers.expire(nowMs, () => new TidelockError("TOO_MANY", full));
+      const { partition } = this.window;
+      const reason = `not sent: partition ${partition} is out of reach`;
+      const callersWait = callers.expire(nowMs, () =>
+        this.atOpen ? new TidelockError("TOO_MANY", full) : { outcome: "refused", seq: 0, partition, reason },
+      );
       this.#hasTimeouts = this.#answers.expire(nowMs, this.#link.trouble()) || callersWait;
     }
     if (ticks === this.#backOffUntil || (ticks % LAZY_DONE_TICKS === 0 && this.#done.isUnsent())) this.#flushSoon();
     if (this.#closingSince !== undefined && (ticks - this.#closingSince) % LEAVE_TICKS === 0) this.#flushSoon();
-    const { addresses, connectTimeoutMs } = this.servers.settings;
-    if (this.atOpen === undefined && ticks * TICK_MS > connectTimeoutMs) {
-      this.end(new TidelockError("UNREACHABLE", `cannot open ${this.port} at ${addresses}: ${this.#link.trouble()}`));
+    if (!this.atOpen && !this.patient && ticks * TICK_MS > this.servers.settings.connectTimeoutMs) {
+      this.end(this.unreachable());
     } else if (ticks - (this.#closingSince ?? ticks) > CLOSE_TICKS) {
       this.end(new TidelockError("CLOSED", `closed before the outcome was known: ${this.#link.trouble()}`));
     } else {

@@ -1,19 +1,45 @@
 import { TidelockError } from "./errors.js";
+import type { Partitions } from "./partitions.js";
 import type { Session } from "./session.js";
 import type { Taken } from "./values.js";
 
 const MIN_STOCK = 64;
+const TURN_ITEMS = 64;
 const TOO_SOON_MS = 400;
 const TOO_LATE_MS = 5_000;
 
+/** Iterates a reader. Its partitions take turns, of a few items each. */
+export class Subscription implements AsyncIterator<Taken, undefined> {
+  readonly #partitions: Partitions;
+  readonly #stocks: Stock[];
+  #turn = 0;
+  #turnLeft = TURN_ITEMS;
+
+  constructor(partitions: Partitions) {
+    this.#partitions = partitions;
+    this.#stocks = partitions.sessions.map((session) => new Stock(session));
+  }
+
+  async next(): Promise<IteratorResult<Taken, undefined>> {
+    for (; ; await this.#partitions.changed()) {
+      for (let passed = 0; passed <= this.#stocks.length; passed++) {
+        const result = this.#turnLeft-- > 0 ? this.#stocks[this.#turn]?.poll() : undefined;
+        if (result) return result;
+        this.#turn = (this.#turn + 1) % this.#stocks.length;
+        this.#turnLeft = TURN_ITEMS;
+      }
+    }
+  }
+}
+
 /**
- * Keeps a reader's takes topped up while it is iterated.
+ * Keeps a partition's takes topped up while its reader is iterated.
  *
  * A port without a buffer fires only while takes are waiting, so the stock of takes doubles until half of it lasts
  * 400 ms, and shrinks when it lasts far longer. Items that are not yet handed over count as stock, so a
  * slow caller slows the takes.
  */
-export class Subscription implements AsyncIterator<Taken, undefined> {
+class Stock {
   readonly #session: Session;
   #stock = MIN_STOCK;
   #toppedUpAtMs = performance.now() - TOO_SOON_MS;
@@ -22,22 +48,20 @@ export class Subscription implements AsyncIterator<Taken, undefined> {
     this.#session = session;
   }
 
-  async next(): Promise<IteratorResult<Taken, undefined>> {
+  poll(): IteratorResult<Taken, undefined> | undefined {
     const session = this.#session;
-    while (!session.isClosing) {
-      session.requireOpen();
-      const { refusal } = session.takers;
-      if (!refusal) this.#refill();
-      const word = session.takers.claim();
-      if (word instanceof TidelockError) throw word;
-      if (word !== undefined) return { done: false, value: word };
-      if (refusal) {
-        session.takers.refusal = undefined;
-        throw new TidelockError("TOO_MANY", `a take was refused: ${refusal}`);
-      }
-      await session.changed();
+    if (session.isClosing) return { done: true, value: undefined };
+    session.requireOpen();
+    const { refusal } = session.takers;
+    if (!refusal) this.#refill();
+    const word = session.takers.claim();
+    if (word instanceof TidelockError) throw word;
+    if (word !== undefined) return { done: false, value: word };
+    if (refusal) {
+      session.takers.refusal = undefined;
+      throw new TidelockError("TOO_MANY", `a take was refused: ${refusal}`);
     }
-    return { done: true, value: undefined };
+    return undefined;
   }
 
   #refill(): void {

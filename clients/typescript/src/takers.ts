@@ -16,7 +16,9 @@ export class Takers implements Listener {
   /** Why a take ahead was refused, other than for a cancel, unless an item has come since. */
   refusal: string | undefined;
   /** Whether such a refusal has come. Thousands may follow, so the rest is asked for in bulk. */
-  #skipping = false;
+  skipping = false;
+  /** Hears the last word of each take, before any caller. */
+  onWord: ((seq: number, word: Word) => void) | undefined;
   readonly #window: Window;
   /** What came while nobody waited, in order of seq. */
   readonly #unclaimed = new Queue<Taken | TidelockError>();
@@ -55,10 +57,12 @@ export class Takers implements Listener {
     }
   }
 
-  /** The window must have room. */
-  start(call: Call | undefined): void {
+  /** The window must have room. The deadline is for a take without a caller. */
+  start(call: Call | undefined, deadlineMs = Infinity): void {
     this.#takes++;
-    this.#window.add(new Operation(undefined, call));
+    const take = new Operation(undefined, call);
+    if (!call) take.deadlineMs = deadlineMs;
+    this.#window.add(take);
   }
 
   /** Call whenever a take has ended, or the window may have gained room. */
@@ -70,7 +74,7 @@ export class Takers implements Listener {
       } else if (this.#window.room() > 0) {
         this.#relying.delete(call);
         this.start(call);
-        while (this.#skipping && this.#window.next < this.ownFrom && this.#window.room() > 0) this.start(undefined);
+        while (this.skipping && this.#window.next < this.ownFrom && this.#window.room() > 0) this.start(undefined);
       } else {
         return;
       }
@@ -83,7 +87,7 @@ export class Takers implements Listener {
   }
 
   /** Ends the waits that no take of their own will end. Returns whether a timeout is left. */
-  expire(nowMs: number, noRoom: () => TidelockError): boolean {
+  expire(nowMs: number, noRoom: () => Word): boolean {
     let timed = false;
     const first = this.#relying.size > 0 ? this.#window.firstUnreported() : undefined;
     // A kept outcome is on its way, and is awaited like a verdict.
@@ -94,7 +98,12 @@ export class Takers implements Listener {
       } else {
         const take = this.spare() < 0 ? undefined : first;
         const reason = "an earlier take is still waiting";
-        this.#tell(call, take === undefined ? noRoom() : { outcome: "unknown", seq: take.seq, reason });
+        this.#tell(
+          call,
+          take === undefined
+            ? noRoom()
+            : { outcome: "unknown", seq: take.seq, partition: this.#window.partition, reason },
+        );
       }
     }
     return timed;
@@ -111,12 +120,13 @@ export class Takers implements Listener {
 
   onLastWord(seq: number, starter: Call | undefined, word: Word): void {
     this.#takes--;
+    this.onWord?.(seq, word);
     const failed = word instanceof TidelockError;
     if (failed ? starter === undefined : word.outcome === "completed") {
       this.refusal = undefined;
       this.#handOver(word as Taken | TidelockError);
     } else if (!failed && seq < this.ownFrom) {
-      this.#skipping = true;
+      this.skipping = true;
     } else if (!failed && word.outcome === "refused" && starter === undefined) {
       if (word.reason !== "timeout" && word.reason !== CANCELLED.reason) this.refusal = word.reason;
     } else if (starter !== undefined && this.#waiting.has(starter)) {

@@ -19,6 +19,12 @@ export interface Handlers {
   hear(): Promise<unknown>;
 }
 
+/** Its other partitions still answer what they have. */
+async function retire(failed: Reader | Writer): Promise<void> {
+  while (failed.outstanding > 0) await sleep(PAUSE_MS);
+  await failed.close();
+}
+
 /** A session on one port, which is replaced under a new name when it ends. */
 class Reopening<Port extends Reader | Writer> {
   #next: Promise<void> | undefined;
@@ -51,7 +57,9 @@ class Reopening<Port extends Reader | Writer> {
     await sleep(PAUSE_MS);
     if (this.#closed) throw new TidelockError("CLOSED", "the worker is closed");
     try {
+      const failed = this.port;
       this.port = await this.open();
+      void retire(failed);
       if (this.#closed) await this.port.close();
     } catch (error) {
       if (!(error instanceof TidelockError && ["UNREACHABLE", "TOO_MANY"].includes(error.code))) throw error;
@@ -158,7 +166,7 @@ export class Taking {
         const advice = `To get back what was taken, run: tidelock collect ${reader.port} --client ${reader.client}`;
         throw new TidelockError("BAD_REQUEST", `${reader.port} is not the work of a jobs buffer. ${advice}`);
       }
-      reader.acknowledge(taken.seq);
+      reader.acknowledge(taken);
       return lease;
     }
     return undefined;

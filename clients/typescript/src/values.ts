@@ -41,10 +41,16 @@ function encode(value: unknown): Payload {
   return Payload.json(toJson(value));
 }
 
-/** The step is saved. */
-export interface Completed {
-  readonly outcome: "completed";
+interface Numbered {
+  /** Its number at its partition, or 0 if it ended before it had one. */
   readonly seq: number;
+  /** Where it happened. 0 at a connector without partitions, and for a take that every partition has refused. */
+  readonly partition: number;
+}
+
+/** The step is saved. */
+export interface Completed extends Numbered {
+  readonly outcome: "completed";
   /** The step's id as HTTP and histories show it. */
   readonly stepId: string;
   /** Whether the step crossed a cut. */
@@ -57,16 +63,14 @@ export interface Taken extends Completed {
 }
 
 /** The operation did not happen and never will. */
-export interface Refused {
+export interface Refused extends Numbered {
   readonly outcome: "refused";
-  readonly seq: number;
   readonly reason: string;
 }
 
 /** The timeout passed while the cluster could not be asked or the step was in doubt. It may yet complete. */
-export interface Unknown {
+export interface Unknown extends Numbered {
   readonly outcome: "unknown";
-  readonly seq: number;
   readonly reason: string;
 }
 

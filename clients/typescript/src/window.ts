@@ -10,7 +10,7 @@ export const KEPT_OUTCOMES = 2 * MAX_WINDOW;
 
 /** With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB. */
 const MESSAGE_BYTES = 1 << 20;
-const MAX_PUT_BYTES = 32 << 20;
+export const MAX_PUT_BYTES = 32 << 20;
 /** Timeouts that differ by less travel as one. */
 const TIMEOUT_SLACK_MS = 10;
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
@@ -21,7 +21,7 @@ export type Word = Outcome | TidelockError;
 export type Caller = (word: Word) => void;
 
 /** The outcome of a call that was cancelled before it had a number. */
-export const CANCELLED: Refused = { outcome: "refused", seq: 0, reason: "cancelled" };
+export const CANCELLED: Refused = { outcome: "refused", seq: 0, partition: 0, reason: "cancelled" };
 
 /** One caller's wait for one put or take. */
 export class Call {
@@ -78,9 +78,13 @@ export class Window {
   #sendFrom = 1;
   #putBytes = 0;
 
-  constructor(readonly limit: number) {}
+  /** It has no room until it has a limit. */
+  limit = 0;
 
-  startAt(seq: number): void {
+  constructor(readonly partition: number) {}
+
+  startAt(seq: number, limit: number): void {
+    this.limit = limit;
     this.first = this.next = this.#sendFrom = seq;
   }
 

@@ -10,6 +10,19 @@ export type Response = tidelock.v1.Response;
 export type Opened = tidelock.v1.Opened.$Properties;
 export type CompletedRun = tidelock.v1.Completed.$Properties;
 export type NotCompleted = tidelock.v1.NotCompleted.$Properties;
+export type Partitioning = tidelock.v1.Partitioning.$Properties;
+export type Epoch = number | Long;
+export const By = tidelock.v1.Partitioning.By;
+
+/** The port that was to be opened has partitions. */
+export class PartitionedError extends TidelockError {
+  constructor(
+    message: string,
+    readonly partitioning: Partitioning,
+  ) {
+    super("BAD_REQUEST", message);
+  }
+}
 
 export function encode(request: Request): Buffer {
   const bytes = tidelock.v1.Request.encode(request).finish();
@@ -46,9 +59,12 @@ const CODES: Partial<Record<number, Code>> = {
   [WireCode.SUPERSEDED]: "SUPERSEDED",
   [WireCode.FORGOTTEN]: "FORGOTTEN",
   [WireCode.OTHER_CLUSTER]: "OTHER_CLUSTER",
+  [WireCode.WRONG_PARTITION]: "WRONG_PARTITION",
+  [WireCode.REPARTITIONED]: "REPARTITIONED",
 };
 
 export function toError(error: tidelock.v1.Error.$Properties): TidelockError {
+  if (error.partitioning) return new PartitionedError(error.message ?? "", error.partitioning);
   if (toNumber(error.nextSeq) > 0) return new ErasedError(error.message ?? "", toNumber(error.nextSeq));
   return new TidelockError(CODES[error.code ?? 0] ?? "INTERNAL", error.message ?? "");
 }

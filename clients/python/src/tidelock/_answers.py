@@ -49,12 +49,12 @@ class Answers:
         """Returns the bytes that were taken."""
         operations, settle = self._window.operations, self._window.settle
         values, opaque, negotiated = run.values[:], run.opaque, run.negotiated
-        first_seq = run.first_seq
+        first_seq, partition = run.first_seq, self._window.partition
         for seq, step in enumerate(run.steps[:], first_seq):
             operation = operations.get(seq)
             if operation is not None and operation.word is None:
                 value = Payload(values[seq - first_seq], opaque) if values else None
-                settle(operation, Completed(seq, step, negotiated, value))
+                settle(operation, Completed(seq, step, negotiated, value, partition))
         self._report_in_order()
         return sum(map(len, values))
 
@@ -64,7 +64,7 @@ class Answers:
         if operation is None or operation.word is not None:
             return False
         if answer.HasField("refused"):
-            self._end(operation, Refused(answer.seq, answer.refused))
+            self._end(operation, Refused(answer.seq, answer.refused, self._window.partition))
             return False
         if self.gap_error is not None and answer.seq > self._gap_seq:
             self._fail(operation, self.gap_error)
@@ -160,4 +160,4 @@ class Answers:
     def _tell_unknown(self, operation: Operation, reason: str) -> None:
         if operation.call is not None and operation.give_up_at != NEVER:
             operation.give_up_at = NEVER
-            self._listener.on_unknown(operation.call, Unknown(operation.seq, reason))
+            self._listener.on_unknown(operation.call, Unknown(operation.seq, reason, self._window.partition))

@@ -1,8 +1,10 @@
 """The blocking client, safe to use from any thread. `_errands` says how it outlasts an interrupt."""
 
 import inspect
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar, cast
 
@@ -11,10 +13,11 @@ from tidelock._errors import TidelockError
 from tidelock._handlers import HandlerThreads
 from tidelock._lease import Job
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
+from tidelock._partitions import Partitions
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._session import Session
 from tidelock._threads import NETWORK, Pending
-from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
+from tidelock._values import Completed, Outcome, Payload, Refused, Unknown, to_payload
 from tidelock._window import NEVER, Call, Promise
 from tidelock._workers import RunningWorker, Workers, check_arguments
 
@@ -25,9 +28,13 @@ _UNUSED: Pending[None] = Pending()
 
 
 class _Blocking(PortSession):
+    def partition(self: _Self, index: int) -> _Self:
+        """This session at one partition, with that one's numbers. It waits for the partition to open."""
+        return type(self)(ERRANDS.run(self._partitions.one(index)), Pending)
+
     def cancel(self) -> None:
         """Has the operations that are still waiting refused. Any that wins the race completes as usual."""
-        ERRANDS.ask(self._session.cancel)
+        ERRANDS.ask(self._partitions.cancel)
 
     def receipt(self) -> bool:
         """Returns True once every operation so far is saved or settled, so that no step can pass it over.
@@ -35,13 +42,13 @@ class _Blocking(PortSession):
         At a port that saves no requests it returns False at once.
         """
         saved: Pending[bool] = Pending()
-        ERRANDS.post(partial(self._session.receipt, saved))
+        ERRANDS.post(partial(self._partitions.receipt, saved))
         return saved.result()
 
     def save_done(self) -> None:
         """Returns once the cluster has saved done for all that has been acknowledged so far."""
         saved: Pending[None] = Pending()
-        ERRANDS.post(partial(self._session.save_done, saved))
+        ERRANDS.post(partial(self._partitions.save_done, saved))
         saved.result()
 
     def close(self) -> None:
@@ -50,7 +57,7 @@ class _Blocking(PortSession):
         It gives up after five seconds, and raises if a durable name's done may not be saved. A named writer cancels
         nothing, so that no number is used up.
         """
-        ERRANDS.close(self._session.close())
+        ERRANDS.close(self._partitions.close())
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -70,10 +77,11 @@ class Writer(PortWriter, _Blocking):
         NETWORK.refuse_to_block()
         outcome: Pending[Outcome] = Pending()
         payload, call = to_payload(value), new_call(outcome, timeout)
-        undo = partial(self._session.abandon, call)
+        session = self._partitions.route(value, payload)
+        undo = partial(session.abandon, call)
         try:
-            if not self._session.leave_to_errand(payload, call):
-                self._admit(payload, call)
+            if not session.leave_to_errand(payload, call):
+                self._admit(session, payload, call)
             return outcome.result()
         except TidelockError:
             raise
@@ -86,10 +94,11 @@ class Writer(PortWriter, _Blocking):
         """Starts a put, waiting only for room in the window."""
         outcome: Pending[Outcome] = Pending()
         payload, call = to_payload(value), new_call(outcome, timeout)
-        undo = partial(self._session.abandon, call)
+        session = self._partitions.route(value, payload)
+        undo = partial(session.abandon, call)
         try:
-            if not self._session.leave_to_errand(payload, call):
-                self._admit(payload, call)
+            if not session.leave_to_errand(payload, call):
+                self._admit(session, payload, call)
             return outcome
         except TidelockError:
             raise
@@ -98,13 +107,14 @@ class Writer(PortWriter, _Blocking):
             ERRANDS.wake()
             raise
 
-    def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
+    def repeat(self, put: Unknown | int, timeout: float | None = None) -> Outcome:
         """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
         outcome: Pending[Outcome] = Pending()
         call = new_call(outcome, timeout)
-        undo = partial(self._session.abandon_repeat, seq, call)
+        session, seq = self._partitions.locate(put)
+        undo = partial(session.abandon_repeat, seq, call)
         try:
-            ERRANDS.ask(partial(self._session.repeat, seq, call))
+            ERRANDS.ask(partial(session.repeat, seq, call))
             return outcome.result()
         except BaseException:
             ERRANDS.due.append(undo)
@@ -115,23 +125,23 @@ class Writer(PortWriter, _Blocking):
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
         return ERRANDS.run(self._kept_outcomes())
 
-    def _admit(self, value: Payload, call: Call) -> None:
-        if (admission := ERRANDS.ask(partial(self._session.put, value, call, Pending))) is not None:
+    def _admit(self, session: Session, value: Payload, call: Call) -> None:
+        if (admission := ERRANDS.ask(partial(session.put, value, call, Pending))) is not None:
             cast("Pending[None]", admission).result()
 
 
 class Reader(PortReader, _Blocking):
     """Takes items from one port. `for` keeps takes outstanding, and runs until the reader is closed."""
 
-    def __init__(self, session: Session, new_promise: Callable[[], Promise]) -> None:
-        super().__init__(session, new_promise)
+    def __init__(self, partitions: Partitions, new_promise: Callable[[], Promise]) -> None:
+        super().__init__(partitions, new_promise)
         # How many errands are due that may give an item back. No later item may pass theirs.
         self._giving_back = 0
-        self._acknowledged = Batch[int](session.release)
+        self._acknowledged = Batch[tuple[Session, int]](_release)
 
     def take_ahead(self, count: int) -> None:
         """Starts takes whose items go to later calls, so that their `receipt` can be awaited first."""
-        ERRANDS.ask(partial(self._session.take_ahead, count))
+        ERRANDS.ask(partial(self._partitions.take_ahead, count))
 
     def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is interrupted, the next take gets its item."""
@@ -140,19 +150,20 @@ class Reader(PortReader, _Blocking):
         undo = partial(self._give_back, call)
         try:
             ERRANDS.ask(partial(self._start, call))
-            return ERRANDS.ask(partial(self._claim, call, outcome.result()))
+            return ERRANDS.ask(partial(self._partitions.claim, call, outcome.result()))
         except BaseException:
             self._giving_back += 1
             ERRANDS.due.append(undo)
             ERRANDS.wake()
             raise
 
-    def acknowledge(self, seq: int) -> None:
-        """Says that the item of take `seq` has been dealt with. Each item needs its own call, in any order."""
-        with self._session.lock:
-            self._session.require_answered(seq)
-            if not self._acknowledged.join(seq):
-                self._acknowledged.begin(seq)
+    def acknowledge(self, taken: Completed | int) -> None:
+        """Says that an item has been dealt with, in any order. With one partition, its seq will do."""
+        take = session, seq = self._partitions.locate(taken)
+        with session.lock:
+            session.require_answered(seq)
+            if not self._acknowledged.join(take):
+                self._acknowledged.begin(take)
 
     def __iter__(self) -> "Reader":
         return self
@@ -177,7 +188,7 @@ class Reader(PortReader, _Blocking):
             raise
 
     def _give_back(self, call: Call) -> None:
-        self._session.abandon(call)
+        self._partitions.abandon_take(call)
         self._giving_back -= 1
 
     def _poll_for(self, call: Call) -> Completed | Promise | None:
@@ -185,6 +196,11 @@ class Reader(PortReader, _Blocking):
         if isinstance(found, Completed):
             call.word = found
         return found
+
+
+def _release(takes: list[tuple[Session, int]]) -> None:
+    for session, own in groupby(takes, itemgetter(0)):
+        session.release(map(itemgetter(1), own))
 
 
 class Worker:
@@ -223,14 +239,16 @@ class Tidelock:
         starting_at: int | None = None,
         window: int = MAX_WINDOW,
         keep_outcomes: bool = False,
+        partitions: Iterable[int] | None = None,
     ) -> Writer:
         """Opens CONNECTOR/PORT for puts.
 
         `client` is a durable name: opening it ends the name's other sessions on the port, and goes on at its next seq.
         Without one, a random name is used and erased on closing. `starting_at` numbers operations from that seq; those
         that the cluster has seen get their first outcomes. `keep_outcomes` never says done, and ends no other session.
+        `partitions` are those of the connector's to use, by default all.
         """
-        return self._open(Writer, port, SessionOptions(client, starting_at, window, keep_outcomes))
+        return self._open(Writer, port, SessionOptions(client, starting_at, window, keep_outcomes, partitions))
 
     def reader(
         self,
@@ -240,9 +258,10 @@ class Tidelock:
         starting_at: int | None = None,
         window: int = MAX_WINDOW,
         keep_outcomes: bool = False,
+        partitions: Iterable[int] | None = None,
     ) -> Reader:
         """Opens CONNECTOR/PORT for takes, like `writer`. A named reader first gets its unacknowledged items again."""
-        return self._open(Reader, port, SessionOptions(client, starting_at, window, keep_outcomes))
+        return self._open(Reader, port, SessionOptions(client, starting_at, window, keep_outcomes, partitions))
 
     def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name.

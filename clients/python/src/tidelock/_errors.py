@@ -24,6 +24,9 @@ class Code(enum.Enum):
     FORGOTTEN = enum.auto()
     OTHER_CLUSTER = enum.auto()
     """The cluster has been restored or adopted, or is another one. It may lack what this session did."""
+    WRONG_PARTITION = enum.auto()
+    REPARTITIONED = enum.auto()
+    """The connector's partitions or key have changed. Unanswered operations may or may not have happened."""
     UNREACHABLE = enum.auto()
     CLOSED = enum.auto()
     """The session has ended. Unanswered operations may or may not have happened."""
@@ -52,11 +55,21 @@ class OutcomeErasedError(TidelockError):
     """The operation may have happened before its name was erased."""
 
 
+class PartitionedError(TidelockError):
+    """The port that was to be opened has partitions."""
+
+    partitioning: wire.Partitioning
+
+
 _CODES = {number: Code.__members__.get(name, Code.INTERNAL) for name, number in wire.Error.Code.items()}
 _CODES[wire.Error.NO_SUCH_PORT] = Code.NOT_FOUND
 
 
 def from_wire(error: wire.Error) -> TidelockError:
+    if error.HasField("partitioning"):
+        divided = PartitionedError(Code.BAD_REQUEST, error.message)
+        divided.partitioning = error.partitioning
+        return divided
     if error.next_seq:
         erased = ErasedError(Code.FORGOTTEN, error.message)
         erased.next_seq = error.next_seq
@@ -73,6 +86,6 @@ def in_doubt(error: TidelockError) -> TidelockError:
     """What the end of a session by this error means for an operation that was sent and not answered."""
     if error.code is Code.FORGOTTEN:
         return OutcomeErasedError(error.code, error.message)
-    if error.code in (Code.SUPERSEDED, Code.OTHER_CLUSTER, Code.UNREACHABLE, Code.CLOSED):
+    if error.code in (Code.SUPERSEDED, Code.OTHER_CLUSTER, Code.REPARTITIONED, Code.UNREACHABLE, Code.CLOSED):
         return error
     return TidelockError(Code.CLOSED, f"the session ended before the outcome was known: {error}")

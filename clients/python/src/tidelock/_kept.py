@@ -59,12 +59,12 @@ class KeptPuts:
     def on_response(self, response: wire.Response) -> None:
         for run in response.completed:
             for seq, step in enumerate(run.steps, run.first_seq):
-                self._outcomes[seq] = Completed(seq, step, run.negotiated, None)
+                self._outcomes[seq] = Completed(seq, step, run.negotiated, None, self._session.window.partition)
             self._unanswered -= len(run.steps)
         # One that is rejected was released meanwhile.
         for answer in response.not_completed:
             if answer.HasField("refused"):
-                self._outcomes[answer.seq] = Refused(answer.seq, answer.refused)
+                self._outcomes[answer.seq] = Refused(answer.seq, answer.refused, self._session.window.partition)
             self._unanswered -= 1
         if self._unanswered == 0 and not (self._leaving and response.HasField("opened")):
             self.end(None)

@@ -5,7 +5,7 @@ import os
 import re
 import ssl
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from tidelock._errors import Code, TidelockError
@@ -76,7 +76,17 @@ def _read_authority(path: Path) -> bytes:
 
 
 class SessionOptions:
-    def __init__(self, client: str | None, starting_at: int | None, window: int, keep_outcomes: bool) -> None:
+    def __init__(
+        self,
+        client: str | None,
+        starting_at: int | None,
+        window: int,
+        keep_outcomes: bool,
+        partitions: Iterable[int] | None = None,
+    ) -> None:
+        self.partitions = None if partitions is None else sorted(set(partitions))
+        if self.partitions is not None and (not self.partitions or self.partitions[0] < 0):
+            raise ValueError(f"a session needs partitions, which count from 0, and not {self.partitions}")
         if client == "":
             raise ValueError("a client's name cannot be empty")
         if starting_at is not None and starting_at < 1:
@@ -92,6 +102,8 @@ class SessionOptions:
         self.keep_outcomes = keep_outcomes
         self.accepts_feeds = not keep_outcomes
         self.ephemeral = False
+        # Whether its caller has stopped waiting for the opening.
+        self.given_up = False
 
     @staticmethod
     def for_worker() -> "SessionOptions":

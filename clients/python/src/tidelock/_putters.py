@@ -5,10 +5,29 @@ A put's outcome is held, so that `done` stays below it, until a caller has heard
 
 import sys
 from collections import OrderedDict, deque
+from dataclasses import replace
 
 from tidelock._errors import Code, TidelockError
-from tidelock._values import Payload, Unknown
+from tidelock._values import Payload, Refused, Unknown
 from tidelock._window import CANCELLED, KEPT_OUTCOMES, NEVER, Call, News, Operation, Promise, Window, Word
+
+
+class Unnumbered:
+    """The admission of a put whose caller has gone on, while its partition opens. Only bad news is passed on."""
+
+    def __init__(self, outcome: Promise) -> None:
+        self._outcome = outcome
+
+    def done(self) -> bool:
+        return False
+
+    def set_result(self, refusal: object, /) -> None:
+        if refusal is not None and not self._outcome.done():
+            self._outcome.set_result(refusal)
+
+    def set_exception(self, error: BaseException, /) -> None:
+        if not self._outcome.done():
+            self._outcome.set_exception(error)
 
 
 class Putters:
@@ -87,15 +106,24 @@ class Putters:
     def cancel(self) -> None:
         while self.backlog:
             _, call, admission = self.backlog.popleft()
-            self._news += [(call.promise, CANCELLED, None), (admission, None, None)]
+            cancelled = replace(CANCELLED, partition=self._window.partition)
+            self._news += [(call.promise, cancelled, None), (admission, None, None)]
 
     def expire(self, now: float, no_room: TidelockError) -> bool:
         """Ends the waits that have no operation of their own. Returns whether a timeout is left."""
+        self.refuse_unnumbered(now)
         self.refuse_backlog(now, no_room)
         for seq in [seq for seq, repeat in self._repeats.items() if now >= repeat.deadline]:
-            unknown = Unknown(seq, "the cluster has still not settled it")
+            unknown = Unknown(seq, "the cluster has still not settled it", self._window.partition)
             self._news.append((self._repeats.pop(seq).promise, unknown, None))
         return bool(self.backlog) or any(repeat.deadline != NEVER for repeat in self._repeats.values())
+
+    def refuse_unnumbered(self, now: float) -> None:
+        partition = self._window.partition
+        refusal = Refused(0, f"not sent: partition {partition} is out of reach", partition)
+        for entry in [entry for entry in self.backlog if isinstance(entry[2], Unnumbered) and entry[1].deadline <= now]:
+            self.backlog.remove(entry)
+            self._news.append((entry[2], refusal, None))
 
     def refuse_backlog(self, due_by: float, error: TidelockError) -> None:
         self._news += [(admission, error, None) for _, call, admission in self.backlog if call.deadline <= due_by]

@@ -19,14 +19,15 @@ from tidelock._errors import Code, TidelockError
 from tidelock._link import Link
 from tidelock._options import SessionOptions
 from tidelock._pacer import Pacer
-from tidelock._putters import Putters
+from tidelock._putters import Putters, Unnumbered
 from tidelock._receipts import Receipts
+from tidelock._routing import index_in
 from tidelock._servers import Servers
 from tidelock._takers import Takers
 from tidelock._threads import LOCK, Pending
 from tidelock._ticker import TICK_SECONDS, ticks
 from tidelock._values import Completed, Payload
-from tidelock._window import NEVER, Call, News, Promise, Window
+from tidelock._window import MAX_PUT_BYTES, NEVER, Call, News, Promise, Window
 
 _LAZY_DONE_TICKS = ticks(0.5)
 _EXPIRY_TICKS = ticks(0.1)
@@ -38,6 +39,11 @@ _MAX_BACK_OFF_TICKS = ticks(0.2)
 _ERRAND_BYTES = 16 << 10
 
 
+def wrong_direction(port: str, puts: bool) -> TidelockError:
+    advice = "is an output: take from it" if puts else "is an input: put to it"
+    return TidelockError(Code.WRONG_DIRECTION, f"{port} {advice}")
+
+
 class Session:
     def __init__(
         self,
@@ -47,13 +53,20 @@ class Session:
         puts: bool,
         callers_loop: asyncio.AbstractEventLoop | None,
         on_end: Callable[["Session"], None],
+        partition_epoch: int = 0,
+        patient: bool = False,
     ) -> None:
+        """A `patient` session is one of several partitions. It takes calls at once, and opens however late."""
+        self._patient = patient
+        self.has_opened = False
+        self._unnumbered_bytes = 0
+        self._early_receipts: list[Promise] = []
         self._callers_loop = callers_loop
         self._on_end = on_end
         self.port = port
         self.options = options
         self.lock = LOCK
-        self.window = Window(options.window)
+        self.window = Window(0, index_in(port))
         self.news: News = []
         self.putters = Putters(port, self.window, self.news, holds=options.resume)
         self.takers = Takers(self.window, self.news)
@@ -89,6 +102,7 @@ class Session:
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
+        opening.partition_epoch = partition_epoch
         opening.stay = options.stays
         opening.confirm = options.ephemeral and not puts
         if options.resume:
@@ -102,10 +116,25 @@ class Session:
     def is_open(self) -> bool:
         return self.closing_since is None and self.failure is None and self.answers.gap_error is None
 
+    def why_not_open(self) -> TidelockError | None:
+        return self._closed() if self.closing_since is not None else self.failure or self.answers.gap_error
+
     def require_open(self) -> None:
-        error = self._closed() if self.closing_since is not None else self.failure or self.answers.gap_error
-        if error is not None:
+        if (error := self.why_not_open()) is not None:
             raise TidelockError(error.code, error.message)
+
+    def unreachable(self) -> TidelockError:
+        place = f"{self.port} at {','.join(self.servers.options.addresses)}"
+        return TidelockError(Code.UNREACHABLE, f"cannot open {place}: {self._link.trouble()}")
+
+    def room(self) -> int:
+        """Needs the lock."""
+        if self.has_opened:
+            return max(0, self.window.room()) + self.takers.spare()
+        return max(0, self.options.window - len(self.putters.backlog)) if self._unnumbered_bytes < MAX_PUT_BYTES else 0
+
+    def has_unnumbered_puts(self) -> bool:
+        return not (self.opened.is_set() or self.options.forget_on_close) and bool(self.putters.backlog)
 
     def put(self, value: Payload, call: Call, new_promise: Callable[[], Promise]) -> Promise | None:
         """Returns None if the put fits the window, and otherwise the promise of its admission."""
@@ -113,6 +142,10 @@ class Session:
             self.require_open()
             if call.deadline != NEVER:
                 self._has_timeouts = True
+            if not self.has_opened and self.room() > 0:
+                self._unnumbered_bytes += len(value.data)
+                self.putters.backlog.append((value, call, Unnumbered(call.promise)))
+                return None
             if self.putters.backlog or self.window.room() <= 0:
                 admission = new_promise()
                 self.putters.backlog.append((value, call, admission))
@@ -239,6 +272,9 @@ class Session:
 
     def receipt(self, promise: Promise) -> None:
         with self.lock:
+            if not self.has_opened and self.failure is None:
+                self._early_receipts.append(promise)
+                return
             self._receipts.waiters.append((self._newest_seq(), promise))
             if self.failure is not None:
                 self._receipts.fail(self.failure)
@@ -257,9 +293,14 @@ class Session:
                     self.flush()
                 else:
                     self.cancel()
+                self.on_progress()
 
     async def close(self) -> None:
         """Raises, once, if the session has ended with the done of a durable name unsaved."""
+        if self.has_unnumbered_puts():
+            # A named writer cancels no put, so it gives these a moment to get numbers.
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(self.opened.wait(), _LEAVE_TICKS * TICK_SECONDS)
         self.start_closing()
         await self.ended.wait()
         with self.lock:
@@ -276,8 +317,7 @@ class Session:
 
     def on_opened(self, opened: wire.Opened) -> None:
         if opened.is_put_port != self._puts:
-            advice = "is an output: take from it" if self._puts else "is an input: put to it"
-            self.end(TidelockError(Code.WRONG_DIRECTION, f"{self.port} {advice}"))
+            self.end(wrong_direction(self.port, self._puts))
             return
         with self.lock:
             if not self.opened.is_set():
@@ -288,6 +328,8 @@ class Session:
                 self.window.start_at(self._first_seq)
                 self.takers.own_from = 0 if self.options.starting_at else opened.next_seq
                 self._done.saved(opened.done)
+                self.window.limit, self.has_opened = self.options.window, True
+                self.putters.admit()
             for operation in self.window.operations.values():
                 self.window.send_again(operation)
             self._done.send_again()
@@ -295,6 +337,8 @@ class Session:
             self._cancel_wanted = self._forget_sent = False
             self._check_in_due = True
             self._receipts.opened(opened)
+            self.on_progress()
+            self._ask_early_receipts()
             if self._receipts.waiters:
                 self.flush()
         self._link.wake()
@@ -362,12 +406,17 @@ class Session:
             self.takers.fail_all(error)
             self.news += [(promise, error, None) for _, promise in self._done.waiters]
             self._receipts.fail(error)
+            self._ask_early_receipts()
             self.on_progress()
         self._link.stop()
         self._deliver()
         self.opened.set()
         self.ended.set()
         self._on_end(self)
+
+    def _ask_early_receipts(self) -> None:
+        while self._early_receipts:
+            self.receipt(self._early_receipts.pop())
 
     def _apply(self, response: wire.Response) -> None:
         now, gap_error = time.monotonic(), self.answers.gap_error
@@ -462,10 +511,9 @@ class Session:
                 self.flush()
             expects_answers = self.window.unsettled > 0 or not self.is_open() or bool(self._done.waiters)
         self._deliver()
-        cluster = self.servers.options
-        if not self.opened.is_set() and self._ticks * TICK_SECONDS > cluster.connect_timeout:
-            place = f"{self.port} at {','.join(cluster.addresses)}"
-            self.end(TidelockError(Code.UNREACHABLE, f"cannot open {place}: {self._link.trouble()}"))
+        is_late = self._ticks * TICK_SECONDS > self.servers.options.connect_timeout
+        if is_late and not (self.has_opened or self._patient):
+            self.end(self.unreachable())
         elif self.closing_since is not None and self._ticks - self.closing_since > _CLOSE_TICKS:
             self.end(TidelockError(Code.CLOSED, f"closed before the outcome was known: {self._link.trouble()}"))
         else:

@@ -6,14 +6,17 @@ caller slows the takes.
 """
 
 import time
+from collections import deque
 from collections.abc import Callable
 
 from tidelock._errors import Code, TidelockError
 from tidelock._session import Session
+from tidelock._threads import LOCK
 from tidelock._values import Completed
 from tidelock._window import Call, Promise
 
 _MIN_STOCK = 64
+_TURN_ITEMS = 64
 _TOO_SOON_SECONDS = 0.4
 _TOO_LATE_SECONDS = 5.0
 
@@ -24,7 +27,7 @@ class Subscription:
         self._stock = min(_MIN_STOCK, session.options.window)
         self._topped_up_at = time.monotonic() - _TOO_SOON_SECONDS
         self._waiters: list[Promise] = []
-        session.on_progress = self._on_progress
+        self._earlier_listener, session.on_progress = session.on_progress, self._on_progress
 
     def poll(self, new_promise: Callable[[], Promise]) -> Completed | Promise | None:
         """The next item, or a promise to wait for before asking again, or None once the reader is closed."""
@@ -57,6 +60,11 @@ class Subscription:
                     call.word = word
                     del unclaimed[seq]
 
+    def has_news(self) -> bool:
+        """Whether `poll` would do more than wait."""
+        takers = self._session.takers
+        return bool(takers.unclaimed or takers.refusal) or not self._session.is_open()
+
     def refill(self) -> None:
         """Needs the session's lock."""
         session, window = self._session, self._session.window
@@ -77,9 +85,46 @@ class Subscription:
         return self._session.takers.spare() <= self._stock // 2 and self._session.window.room() > 0
 
     def _on_progress(self) -> None:
+        self._earlier_listener()
         session = self._session
         if not session.takers.refusal:
             self.refill()
         if session.takers.unclaimed or session.takers.refusal or session.failure is not None:
             session.news += [(waiter, None, None) for waiter in self._waiters]
             self._waiters.clear()
+
+
+class Subscriptions:
+    """One for each partition. They take turns, of a few items each."""
+
+    def __init__(self, sessions: list[Session]) -> None:
+        self._all = deque(map(Subscription, sessions))
+        self._turn_left = _TURN_ITEMS
+        for each in self._all:
+            each.refill()
+
+    def poll(self, new_promise: Callable[[], Promise]) -> Completed | Promise | None:
+        with LOCK:
+            if self._find_news():
+                return self._all[0].poll(new_promise)
+            promise = new_promise()
+            for each in self._all:
+                each.poll(lambda: promise)
+            return promise
+
+    def lend(self, call: Call) -> None:
+        with LOCK:
+            if self._find_news():
+                self._all[0].lend(call)
+
+    def _find_news(self) -> bool:
+        """Each of its changes is a single step, and any order of them is valid."""
+        self._turn_left -= 1
+        if self._turn_left > 0 and self._all[0].has_news():
+            return True
+        self._turn_left = _TURN_ITEMS
+        for _ in range(len(self._all)):
+            self._all.rotate(-1)
+            if self._all[0].has_news():
+                return True
+        return False

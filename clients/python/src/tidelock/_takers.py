@@ -5,6 +5,7 @@ waiting, and the next caller starts none. Any other word goes only to the caller
 """
 
 from collections import OrderedDict
+from collections.abc import Callable
 
 from tidelock._errors import TidelockError
 from tidelock._values import Completed, Outcome, Refused, Unknown
@@ -20,7 +21,9 @@ class Takers:
         # A take below this is an earlier session's, whose refusal says nothing to this one's callers.
         self.own_from = 0
         # Whether such a refusal has come. Thousands may follow, so the rest is asked for in bulk.
-        self._skipping = False
+        self.skipping = False
+        # Hears the last word of each take, before any caller.
+        self.on_word: Callable[[int, Word], None] | None = None
         self._window = window
         self._news = news
         self._waiting: OrderedDict[Call, None] = OrderedDict()
@@ -42,10 +45,13 @@ class Takers:
             self._waiting[call] = self._relying[call] = None
             self.start_takes()
 
-    def start(self, call: Call | None) -> None:
-        """The window must have room."""
+    def start(self, call: Call | None, deadline: float = NEVER) -> None:
+        """The window must have room. The deadline is for a take without a caller."""
         self._takes += 1
-        self._window.add(Operation(None, call))
+        take = Operation(None, call)
+        if call is None:
+            take.deadline = deadline
+        self._window.add(take)
 
     def start_takes(self) -> None:
         """Call whenever a take has ended, or the window may have gained room."""
@@ -56,7 +62,7 @@ class Takers:
             elif self._window.room() > 0:
                 del self._relying[call]
                 self.start(call)
-                while self._skipping and self._window.next < self.own_from and self._window.room() > 0:
+                while self.skipping and self._window.next < self.own_from and self._window.room() > 0:
                     self.start(None)
             else:
                 return
@@ -94,7 +100,8 @@ class Takers:
         for call in overdue:
             if now >= call.deadline + grace:
                 has_take = self._takes >= len(self._waiting)
-                self._tell(call, Unknown(seq, "an earlier take is still waiting") if has_take else no_room)
+                unknown = Unknown(seq, "an earlier take is still waiting", self._window.partition)
+                self._tell(call, unknown if has_take else no_room)
         return any(call.deadline != NEVER for call in self._relying)
 
     def fail_all(self, error: TidelockError) -> None:
@@ -108,11 +115,13 @@ class Takers:
 
     def on_last_word(self, seq: int, starter: Call | None, word: Word) -> None:
         self._takes -= 1
+        if self.on_word is not None:
+            self.on_word(seq, word)
         if isinstance(word, Completed) or (starter is None and isinstance(word, TidelockError)):
             self.refusal = None
             self._hand_over(seq, word)
         elif isinstance(word, Refused) and seq < self.own_from:
-            self._skipping = True
+            self.skipping = True
         elif isinstance(word, Refused) and starter is None and word.reason not in ("timeout", CANCELLED.reason):
             self.refusal = word.reason
         elif starter is not None and starter in self._waiting:

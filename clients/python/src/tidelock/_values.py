@@ -70,6 +70,7 @@ class Completed:
     step: int
     negotiated: bool
     value: Payload | None
+    partition: int = 0
 
     @property
     def step_id(self) -> str:
@@ -90,6 +91,7 @@ class Refused:
 
     seq: int
     reason: str
+    partition: int = 0
 
 
 @dataclass(slots=True)
@@ -98,6 +100,8 @@ class Unknown:
 
     seq: int
     reason: str
+    partition: int = 0
 
 
+# A seq counts within its partition, which is 0 at a connector without any. An operation that had no number has seq 0.
 Outcome = Completed | Refused | Unknown

@@ -20,7 +20,7 @@ KEPT_OUTCOMES = 2 * MAX_WINDOW
 
 # With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB.
 _MESSAGE_BYTES = 1 << 20
-_MAX_PUT_BYTES = 32 << 20
+MAX_PUT_BYTES = 32 << 20
 # Timeouts that differ by less travel as one.
 _TIMEOUT_SLACK_SECONDS = 0.01
 _MAX_TIMEOUT_MILLIS = 2**31 - 1
@@ -89,12 +89,13 @@ class Operation:
 
 
 class Window:
-    def __init__(self, limit: int) -> None:
+    def __init__(self, limit: int, partition: int = 0) -> None:
+        self.partition = partition
         # Those that are not released, in the order of seq.
         self.operations: dict[int, Operation] = {}
         self.first = self.next = 1
         self.unsent = self.unsettled = 0
-        self._limit = limit
+        self.limit = limit
         # No operation below this is unsent.
         self._send_from = 1
         self._put_bytes = 0
@@ -107,12 +108,12 @@ class Window:
 
     def room(self) -> int:
         """Released operations behind an unreleased one count only towards the cluster's limit."""
-        if self._put_bytes >= _MAX_PUT_BYTES:
+        if self._put_bytes >= MAX_PUT_BYTES:
             return 0
-        return min(self._limit - len(self.operations), KEPT_OUTCOMES - (self.next - self.first))
+        return min(self.limit - len(self.operations), KEPT_OUTCOMES - (self.next - self.first))
 
     def room_for(self, bytes_each: int) -> int:
-        return min(self.room(), (_MAX_PUT_BYTES - self._put_bytes) // bytes_each)
+        return min(self.room(), (MAX_PUT_BYTES - self._put_bytes) // bytes_each)
 
     def add(self, operation: Operation) -> None:
         operation.seq = self.next

@@ -17,8 +17,8 @@ from tidelock._answers import is_behind_rejection
 from tidelock._errors import Code, OutcomeErasedError, TidelockError
 from tidelock._lease import Lease
 from tidelock._options import SessionOptions
+from tidelock._partitions import Partitions
 from tidelock._ports import Connection, new_call
-from tidelock._session import Session
 from tidelock._ticker import TICK_SECONDS
 from tidelock._values import Completed, Outcome, Payload
 
@@ -36,18 +36,19 @@ class Handlers(Protocol):
 class _Reopening:
     """A session on one port, which is replaced under a new name when it ends."""
 
-    session: Session
+    session: Partitions
 
     def __init__(self, connection: Connection, port: str, puts: bool) -> None:
         self._connection, self._port, self._puts = connection, port, puts
         self._turn = asyncio.Lock()
         self._failure: TidelockError | None = None
+        self._retiring: set[asyncio.Task[None]] = set()
 
     async def open(self) -> None:
         options = SessionOptions.for_worker()
         self.session = await self._connection.open(self._port, options, self._puts, asyncio.get_running_loop())
 
-    async def ready(self) -> Session:
+    async def ready(self) -> Partitions:
         """Raises if trying again cannot help."""
         async with self._turn:
             while not self.session.is_open():
@@ -55,10 +56,20 @@ class _Reopening:
                     raise TidelockError(self._failure.code, self._failure.message)
                 await asyncio.sleep(TICK_SECONDS)
                 try:
+                    failed = self.session
                     await self.open()
+                    self._retiring.add(retiring := asyncio.create_task(_retire(failed)))
+                    retiring.add_done_callback(self._retiring.discard)
                 except TidelockError as error:
                     self._failure = None if error.code in (Code.UNREACHABLE, Code.TOO_MANY) else error
         return self.session
+
+
+async def _retire(failed: Partitions) -> None:
+    """Its other partitions still answer what they have."""
+    while failed.outstanding():
+        await asyncio.sleep(TICK_SECONDS)
+    await failed.close()
 
 
 class WorkerTasks:
@@ -79,7 +90,8 @@ class WorkerTasks:
         try:
             await self._work.open()
         except BaseException:
-            self._results.session.start_closing()
+            for session in self._results.session.sessions.values():
+                session.start_closing()
             raise
 
     def close(self) -> None:
@@ -147,9 +159,7 @@ class WorkerTasks:
             except TidelockError:
                 await asyncio.sleep(TICK_SECONDS)
                 continue
-            with session.lock:
-                taken = session.takers.claim(call, told)
-            if isinstance(taken, Completed):
+            if isinstance(taken := session.claim(call, told), Completed):
                 return _accept(session, taken)
         return None
 
@@ -213,7 +223,7 @@ class WorkerTasks:
     async def _put(self, report: Payload) -> str | None:
         """Returns why the cluster did not take it."""
         while True:
-            session = await self._results.ready()
+            session = (await self._results.ready()).route(report, report)
             outcome: asyncio.Future[Outcome] = asyncio.Future()
             try:
                 if (admission := session.put(report, new_call(outcome, None), asyncio.Future)) is not None:
@@ -228,7 +238,8 @@ class WorkerTasks:
                 await asyncio.sleep(TICK_SECONDS)
 
 
-def _accept(session: Session, taken: Completed) -> Lease:
+def _accept(partitions: Partitions, taken: Completed) -> Lease:
+    session = partitions.get(taken.partition)
     try:
         lease = Lease(taken.item)
     except (ValueError, RecursionError):

@@ -2,7 +2,7 @@
 
 import asyncio
 import inspect
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -11,10 +11,11 @@ from typing import TypeVar, cast
 from tidelock._errors import Code, TidelockError
 from tidelock._lease import Job, Lease
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
+from tidelock._partitions import Partitions
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._session import Session
 from tidelock._threads import NETWORK
-from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
+from tidelock._values import Completed, Outcome, Payload, Refused, Unknown, to_payload
 from tidelock._window import Call, Promise
 from tidelock._workers import RunningWorker, Workers, check_arguments
 
@@ -26,19 +27,23 @@ _PUTS_PER_TURN = 256
 
 
 class _Awaiting(PortSession):
+    async def partition(self: _Self, index: int) -> _Self:
+        """This session at one partition, with that one's numbers. It waits for the partition to open."""
+        return type(self)(await NETWORK.call(self._partitions.one(index)), asyncio.Future)
+
     async def receipt(self) -> bool:
         """Returns True once every operation so far is saved or settled, so that no step can pass it over.
 
         At a port that saves no requests it returns False at once.
         """
         saved: asyncio.Future[bool] = asyncio.Future()
-        self._session.receipt(saved)
+        self._partitions.receipt(saved)
         return await saved
 
     async def save_done(self) -> None:
         """Returns once the cluster has saved done for all that has been acknowledged so far."""
         saved: asyncio.Future[None] = asyncio.Future()
-        self._session.save_done(saved)
+        self._partitions.save_done(saved)
         await saved
 
     async def close(self) -> None:
@@ -47,7 +52,7 @@ class _Awaiting(PortSession):
         It gives up after five seconds, and raises if a durable name's done may not be saved. A named writer cancels
         nothing, so that no number is used up.
         """
-        await NETWORK.finish(self._session.close())
+        await NETWORK.finish(self._partitions.close())
 
     async def __aenter__(self: _Self) -> _Self:
         return self
@@ -55,36 +60,39 @@ class _Awaiting(PortSession):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _stop_waiting(self, call: Call, cause: BaseException) -> None:
-        """Whatever else than its own error ends the caller's wait, the operation's outcome is not lost with it."""
-        if not isinstance(cause, TidelockError):
-            self._session.abandon(call)
+
+def _stop_waiting(abandon: Callable[[Call], None], call: Call, cause: BaseException) -> None:
+    """Whatever else than its own error ends the caller's wait, the operation's outcome is not lost with it."""
+    if not isinstance(cause, TidelockError):
+        abandon(call)
 
 
 class Writer(PortWriter, _Awaiting):
     """Puts values to one port, in the order of the calls."""
 
+    _puts = 0
+
     async def put(self, value: object, timeout: float | None = None) -> Outcome:
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
         call = new_call(outcome, timeout)
-        await self._admit(self._payload(value), call)
+        session = await self._admit(value, call)
         try:
             return await outcome
         except BaseException as cause:
-            self._stop_waiting(call, cause)
+            _stop_waiting(session.abandon, call, cause)
             raise
 
     async def submit(self, value: object, timeout: float | None = None) -> asyncio.Future[Outcome]:
         """Starts a put, waiting only for room in the window. Cancelling the future does not stop the put."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        await self._admit(self._payload(value), new_call(outcome, timeout))
+        await self._admit(value, new_call(outcome, timeout))
         return outcome
 
-    async def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
+    async def repeat(self, put: Unknown | int, timeout: float | None = None) -> Outcome:
         """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        with self._repeating(seq, outcome, timeout):
+        with self._repeating(put, outcome, timeout):
             return await outcome
 
     async def kept_outcomes(self) -> list[Completed | Refused]:
@@ -92,34 +100,38 @@ class Writer(PortWriter, _Awaiting):
         return await NETWORK.call(self._kept_outcomes())
 
     def _payload(self, value: object) -> Payload:
-        """Its error ends only one task, while those of later puts run on."""
+        """Its error ends only one task, while those of later puts run on. Among partitions it had no number to lose."""
         try:
             return to_payload(value)
-        except TidelockError as error:
-            self._session.reject(error)
-            raise
         except Exception as error:
-            self._session.reject(TidelockError(Code.BAD_REQUEST, str(error)))
+            if (session := self._partitions.single) is not None:
+                own = isinstance(error, TidelockError)
+                session.reject(cast(TidelockError, error) if own else TidelockError(Code.BAD_REQUEST, str(error)))
             raise
 
-    async def _admit(self, value: Payload, call: Call) -> None:
+    async def _admit(self, value: object, call: Call) -> Session:
+        payload = self._payload(value)
+        session = self._partitions.route(value, payload)
         try:
-            if (admission := self._session.put(value, call, asyncio.Future)) is not None:
+            self._puts += 1
+            if (admission := session.put(payload, call, asyncio.Future)) is not None:
                 await cast("asyncio.Future[None]", admission)
-            elif call.seq % _PUTS_PER_TURN == 0:
+            elif self._puts % _PUTS_PER_TURN == 0:
                 await asyncio.sleep(0)
         except BaseException as cause:
-            self._stop_waiting(call, cause)
+            _stop_waiting(session.abandon, call, cause)
             raise
+        return session
 
     @contextmanager
-    def _repeating(self, seq: int, promise: Promise, timeout: float | None) -> Iterator[None]:
+    def _repeating(self, put: Unknown | int, promise: Promise, timeout: float | None) -> Iterator[None]:
         call = new_call(promise, timeout)
+        session, seq = self._partitions.locate(put)
         try:
-            self._session.repeat(seq, call)
+            session.repeat(seq, call)
             yield
         finally:
-            self._session.abandon_repeat(seq, call)
+            session.abandon_repeat(seq, call)
 
 
 class Reader(PortReader, _Awaiting):
@@ -131,14 +143,14 @@ class Reader(PortReader, _Awaiting):
         call = new_call(outcome, timeout)
         try:
             self._start(call)
-            return self._claim(call, await outcome)
+            return self._partitions.claim(call, await outcome)
         except BaseException as cause:
-            self._stop_waiting(call, cause)
+            _stop_waiting(self._partitions.abandon_take, call, cause)
             raise
 
     def take_ahead(self, count: int) -> None:
         """Starts takes whose items go to later calls, so that their `receipt` can be awaited first."""
-        self._session.take_ahead(count)
+        self._partitions.take_ahead(count)
 
     def __aiter__(self) -> "Reader":
         return self
@@ -198,9 +210,10 @@ class Tidelock:
         starting_at: int | None = None,
         window: int = MAX_WINDOW,
         keep_outcomes: bool = False,
+        partitions: Iterable[int] | None = None,
     ) -> Writer:
         """See `tidelock.Tidelock.writer`."""
-        options = SessionOptions(client, starting_at, window, keep_outcomes)
+        options = SessionOptions(client, starting_at, window, keep_outcomes, partitions)
         return Writer(await self._open(port, options, puts=True), asyncio.Future)
 
     async def reader(
@@ -211,9 +224,10 @@ class Tidelock:
         starting_at: int | None = None,
         window: int = MAX_WINDOW,
         keep_outcomes: bool = False,
+        partitions: Iterable[int] | None = None,
     ) -> Reader:
         """See `tidelock.Tidelock.reader`."""
-        options = SessionOptions(client, starting_at, window, keep_outcomes)
+        options = SessionOptions(client, starting_at, window, keep_outcomes, partitions)
         return Reader(await self._open(port, options, puts=False), asyncio.Future)
 
     async def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
@@ -236,7 +250,7 @@ class Tidelock:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _open(self, port: str, options: SessionOptions, puts: bool) -> Session:
+    async def _open(self, port: str, options: SessionOptions, puts: bool) -> Partitions:
         return await NETWORK.call(self._connection.open(port, options, puts, asyncio.get_running_loop()))
 
 

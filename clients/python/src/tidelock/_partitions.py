@@ -1,0 +1,149 @@
+"""The sessions of one writer or reader, one for each partition. A port without any counts as its own partition 0."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from tidelock._errors import Code, TidelockError
+from tidelock._gathering import Gathering
+from tidelock._routing import Routing
+from tidelock._session import Session
+from tidelock._threads import LOCK
+from tidelock._values import Completed, Outcome, Payload
+from tidelock._window import Call, Promise
+
+
+class _AllOf:
+    """Keeps a promise once so many sessions have. It is false if any of theirs is."""
+
+    def __init__(self, promise: Promise, count: int) -> None:
+        self._promise, self._left = promise, count
+        self._denied = False
+
+    def done(self) -> bool:
+        return self._promise.done()
+
+    def set_result(self, result: object, /) -> None:
+        self._left -= 1
+        self._denied |= result is False
+        if self._left == 0:
+            self._promise.set_result(False if self._denied else result)
+
+    def set_exception(self, error: BaseException, /) -> None:
+        self._promise.set_exception(error)
+
+
+class Partitions:
+    """Made on the network's loop."""
+
+    def __init__(self, port: str, sessions: list[Session], routing: Routing | None, puts: bool) -> None:
+        self.port = port
+        self.options = sessions[0].options
+        self.routing = routing
+        self.sessions = {session.window.partition: session for session in sessions}
+        self.single = sessions[0] if len(sessions) == 1 else None
+        self.gathering = None if puts or self.single else Gathering(sessions)
+
+    def only(self) -> Session:
+        """For whatever goes by a bare seq."""
+        if self.single is None:
+            advice = "Use partition(index), and give acknowledge or repeat the outcome in place of its seq"
+            raise ValueError(f"{self.port} has partitions, and each has its own numbers. {advice}")
+        return self.single
+
+    def get(self, index: int) -> Session:
+        if index not in self.sessions:
+            raise TidelockError(Code.WRONG_PARTITION, f"this session on {self.port} has no partition {index}")
+        return self.sessions[index]
+
+    def locate(self, operation: int | Outcome) -> tuple[Session, int]:
+        if isinstance(operation, int):
+            return self.only(), operation
+        return self.get(operation.partition), operation.seq
+
+    def index_of(self, value: object, payload: Payload) -> int:
+        if self.routing is None or self.routing.by_writer:
+            return self.only().window.partition
+        return self.routing.of_put(value, payload)
+
+    def route(self, value: object, payload: Payload) -> Session:
+        return self.single if self.single and self.routing is None else self.get(self.index_of(value, payload))
+
+    async def one(self, index: int) -> "Partitions":
+        """Waits for it to open, for as long as a connection may take. It goes on opening if that fails."""
+        session = self.get(index)
+        with suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(session.opened.wait(), session.servers.options.connect_timeout)
+        if not session.has_opened:
+            session.require_open()
+            raise session.unreachable()
+        return Partitions(session.port, [session], None, False)
+
+    def is_open(self) -> bool:
+        return self.single.is_open() if self.single else all(map(Session.is_open, self.sessions.values()))
+
+    def outstanding(self) -> int:
+        with LOCK:
+            sessions = self.sessions.values()
+            return sum(each.window.unsettled if each.has_opened else len(each.putters.backlog) for each in sessions)
+
+    def take(self, call: Call) -> None:
+        with LOCK:
+            (self.gathering or self.only()).take(call)
+
+    def take_ahead(self, count: int) -> None:
+        with LOCK:
+            if self.gathering and not 1 <= count <= self.options.window:
+                raise ValueError(f"the count must be from 1 to {self.options.window}, not {count}")
+            (self.gathering or self.only()).take_ahead(count)
+
+    def claim(self, call: Call, told: Outcome) -> Outcome:
+        with LOCK:
+            return self.get(told.partition).takers.claim(call, told) if isinstance(told, Completed) else told
+
+    def abandon_take(self, call: Call) -> None:
+        with LOCK:
+            if self.gathering is None:
+                self.only().abandon(call)
+            elif isinstance(call.word, Completed):
+                self.get(call.word.partition).abandon(call)
+            else:
+                self.gathering.abandon(call)
+
+    def cancel(self) -> None:
+        with LOCK:
+            if self.gathering is not None:
+                self.gathering.end_all()
+            for session in self.sessions.values():
+                session.cancel()
+
+    def receipt(self, promise: Promise) -> None:
+        with LOCK:
+            if self.gathering is not None:
+                self.gathering.place_takes()
+            self._ask_each(Session.receipt, promise)
+
+    def save_done(self, promise: Promise) -> None:
+        self._ask_each(Session.save_done, promise)
+
+    def end(self, error: TidelockError) -> None:
+        for session in self.sessions.values():
+            session.end(error)
+
+    async def close(self) -> None:
+        await close_all(list(self.sessions.values()))
+
+    def _ask_each(self, ask: Callable[[Session, Promise], None], promise: Promise) -> None:
+        each = promise if self.single else _AllOf(promise, len(self.sessions))
+        for session in self.sessions.values():
+            ask(session, each)
+
+
+async def close_all(sessions: list[Session]) -> None:
+    """Raises the first error, once all have ended."""
+    for session in sessions:
+        if not session.has_unnumbered_puts():
+            session.start_closing()
+    for ending in await asyncio.gather(*(session.close() for session in sessions), return_exceptions=True):
+        if isinstance(ending, BaseException):
+            raise ending
