@@ -119,7 +119,8 @@ class Partitions(Case):
                 for puts in request.puts:
                     answer.completed.add(first_seq=puts.first_seq, steps=[1] * len(puts.values))
                 for takes in request.takes:
-                    answer.completed.add(first_seq=takes.first_seq, steps=[1] * takes.count, values=[b"1"] * takes.count)
+                    steps, values = [1] * takes.count, [b"1"] * takes.count
+                    answer.completed.add(first_seq=takes.first_seq, steps=steps, values=values)
                 yield answer
 
         self._stand_in(driver, wire.Partitioning(count=2, by=wire.Partitioning.ITEM), serve)
