@@ -6,6 +6,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -16,6 +17,7 @@ import java.util.concurrent.Future;
 /**
  * The HTTP clients of benchmarks/interfaces: {@code HttpLoad CONNECTOR CLIENTS ITEMS_EACH BYTES BATCH URL...}. They fill a queue and then drain it,
  * each on one connection with one request at a time. It fails unless every item comes once, whole and in its writer's order.
+ * If the connector has partitions by writer, each client learns its own from a 421, and later drains that one.
  * It prints the seconds of each phase of its last round.
  */
 final class HttpLoad {
@@ -29,6 +31,7 @@ final class HttpLoad {
     private final String itemEnd;
     private final List<String> urls;
     private final Set<Integer> taken = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> partitions = new ConcurrentHashMap<>();
     private final String name = "load-" + System.nanoTime();
 
     private interface Phase {
@@ -103,6 +106,7 @@ final class HttpLoad {
     /** The JDK's client costs more than the servers do, and would be what is timed. */
     private final class Connection {
         private static final String LENGTH = "content-length: ";
+        private static final String PORT = "\"port\":\"";
 
         private final Socket socket;
         private final String client;
@@ -115,13 +119,18 @@ final class HttpLoad {
         }
 
         String complete(String method, String port, String fields) throws IOException {
-            String body = "{\"port\":\"" + connector + "/" + port + "\",\"client\":\"" + client + "\",\"done\":" + done
-                    + ",\"seq\":" + (done + 1) + fields + "}";
-            done += batch;
+            String body = "{\"port\":\"" + partitions.getOrDefault(client, connector) + "/" + port + "\",\"client\":\""
+                    + client + "\",\"done\":" + done + ",\"seq\":" + (done + 1) + fields + "}";
             String request =
                     "POST /v1/" + method + " HTTP/1.1\r\nhost: localhost\r\n" + LENGTH + body.length() + "\r\n\r\n" + body;
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));
             String response = read();
+            if (response.startsWith("HTTP/1.1 421") && !partitions.containsKey(client)) {
+                int start = response.indexOf(PORT) + PORT.length();
+                partitions.put(client, response.substring(start, response.indexOf('/', start)));
+                return complete(method, port, fields);
+            }
+            done += batch;
             if (!response.startsWith("HTTP/1.1 200") || !response.contains("\"outcome\":\"completed\"")) {
                 throw new IllegalStateException(response);
             }
