@@ -110,6 +110,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 
 - [The doors to a port: gRPC and HTTP](client-api.md): one meaning for both protocols.
 - [The Python and TypeScript clients](client-libraries.md): three languages that behave alike.
+- [Routing and gathering](routing.md): the hash, a reader that strands nothing, and how `bench` shares a hot port.
 - [Installing the clients](client-packaging.md): `pip` and `npm`.
 - [How the client batches](client-batching.md): fewer messages.
 - [How the client leaves a silent server](client-failover.md): noticing a pause without a reset.

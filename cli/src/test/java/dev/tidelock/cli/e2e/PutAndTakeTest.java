@@ -1,6 +1,7 @@
 package dev.tidelock.cli.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import dev.tidelock.client.Tidelock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,27 @@ class PutAndTakeTest {
         assertThat(cli.run("put", "triage/in", "{}").exits(1).err()).contains("amount");
         cli.ok("put", "triage/in", "{\"amount\":250}");
         assertThat(cli.ok("take", "triage/large").lines()).containsExactly("{\"amount\":250}");
+    }
+
+    @Test
+    void aKilledStreamOverPartitionsGoesOnExactlyOnce() {
+        cli.ok("deploy", "examples/queue.treo", "--name", "divided", "--partitions", 3, "--key", "k");
+        List<String> lines = IntStream.range(0, 60)
+                .mapToObj(n -> "{\"k\":" + n % 7 + ",\"n\":" + n + "}")
+                .toList();
+        Object[] put = {"put", "divided/in", "--client", "import", "--seq", 1, "--json"};
+        try (Running killed = cli.start(put)) {
+            killed.send(String.join("\n", lines.subList(0, 30)) + "\n").awaitOut("\"partition\":2");
+        }
+        assertThat(cli.pipe(String.join("\n", lines) + "\n{}", put).exits(2).err())
+                .contains("60 puts completed", "Nothing after line 60", "line 61: not sent");
+
+        List<String> taken = new ArrayList<>(cli.ok("take", "divided/out").lines());
+        cli.ok("take", "divided/out", "--client", "gone", "--seq", 1, "--partition", 2);
+        taken.addAll(cli.ok("collect", "divided/out", "--client", "gone").lines());
+        taken.addAll(drain("divided"));
+        Function<List<String>, Object> byKey = all -> all.stream().collect(groupingBy(line -> line.charAt(5)));
+        assertThat(byKey.apply(taken)).isEqualTo(byKey.apply(lines));
     }
 
     private void deployQueue(String name) {

@@ -1,0 +1,56 @@
+# Routing and gathering
+
+A [partition](partitions.md) is an ordinary connector, with ordinary sessions. So the clients must pick a partition for each put before they number it, and make one reader out of many sessions.
+[The manual](../docs/routing.md) has the rules.
+
+## The hash
+
+| Option | Verdict |
+|---|---|
+| Murmur3 or xxHash | Python would need a compiled package, or a loop over the bytes. |
+| CRC-32 modulo N | Java and Python have it in native code, and TypeScript needs ten lines. But a CRC is linear, so patterned keys can share the few bits that count. |
+| **CRC-32, times an odd constant, scaled to N** | One more multiplication. Three patterns of 16,000 keys each fell within 12% of even, over 16 partitions. |
+| A consistent hash | N changes only while nothing is held, so no item ever moves. |
+
+A number is hashed as its nearest double, since that is all that JavaScript reads. Two integers beyond 2^53 may thus share a partition, which harms no order.
+
+The key could have travelled beside the value. The server would then have had to read the value anyway, to check it.
+Finding the key costs a pass over the whole item, since the last of a repeated name counts, as in expressions. The scanner that does that for filters moved to the module `keys`, which the client can use on Java 17.
+
+A ticket's partition is in ten bits of its serial. A prefix such as `3@` would have been easier to read, but every released library knows a ticket by its form.
+
+## A take belongs to one partition
+
+A take that is posted to eight partitions may complete eight times. A named reader can keep the surplus, since its next session gets it.
+An unnamed one cannot: `tidelock take`, run once for each item, would strand seven of eight.
+
+| Option | Verdict |
+|---|---|
+| Post to all, and cancel the rest at the first item | With a backlog, all complete before the cancel arrives. |
+| Look at each in turn, and post to all only if all are empty | The first burst then strands as much. |
+| Give items back | A history would show two completed takes of one item. |
+| A hint from the server that a take could fire | Where several readers must take together, there is no such moment. |
+| **No more takes than callers, moved about** | Exact. An idle reader with one caller is refused about five times a second at each partition. |
+
+Readers that go round on their own would seldom meet at a replicator without buffers: three of them among eight partitions, one time in 64. So when nothing is due they wait at the partition that the time of day picks.
+That is a guess about clocks, and only speed rests on it.
+
+A worker is such a reader too. One that took ahead would hold a job from every partition while other workers stood idle.
+
+The verdict on a timeout uses no timer of its own. A caller is refused once each partition has refused a take that ended at or after its deadline.
+
+## A partition that is down
+
+The first design had the opening wait for all partitions, which is simplest for `nextSeq`. One partition that was down then kept a service from starting.
+Now each opens in the background, and puts wait for it without numbers.
+
+Opening on first use saves streams, but a named writer that has been replaced could then take a partition back hours later. So named sessions open all at once, and one that is superseded anywhere gives up the openings that it has left.
+In Java, unnamed writers open on first use. In Python and TypeScript they do not yet.
+
+`put` runs one of its old streams for each partition. One stream over all would have needed a list of numbers to repeat, and a repeat could have fired again where a throwaway name had settled and been erased.
+
+## How bench shares a hot port
+
+One writer's thread gives out at about 400,000 puts a second. So `bench` thins a client's Poisson stream by partition: each partition gets a client of its own, with the keys that belong there and their share of the rate.
+The sum is the same stream, and each part can run on any thread or machine. Each put still goes through the library's routing, so its cost is in the figures.
+What this does not measure is one writer that feeds all partitions. `benchmarks/interfaces` times that.
