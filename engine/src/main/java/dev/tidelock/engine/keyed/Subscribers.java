@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Limits;
@@ -91,7 +92,7 @@ final class Subscribers implements Dispenser, Cursors {
     private final Runnable noteCursors;
     private final int face;
     private final Map<String, Subscriber> byName = new LinkedHashMap<>();
-    private final TreeMultiset<Long> heldOffsets = TreeMultiset.create();
+    private final SortedMultiset<Long> heldOffsets = TreeMultiset.create();
 
     /** Those that had takes left at the log's end. */
     private final Set<Subscriber> waiting = new LinkedHashSet<>();
@@ -118,8 +119,7 @@ final class Subscribers implements Dispenser, Cursors {
     long firstHeld() {
         return heldOffsets.isEmpty()
                 ? items.end()
-                : Math.max(
-                        items.start(), requireNonNull(heldOffsets.firstEntry()).getElement());
+                : Math.max(items.start(), heldOffsets.elementSet().first());
     }
 
     void wakeWaiting() {
