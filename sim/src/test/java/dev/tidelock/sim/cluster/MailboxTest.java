@@ -116,7 +116,7 @@ final class MailboxTest {
         }
         disk.run(500);
 
-        assertThat(report(disk.cluster).waiting()).isEqualTo(names * each);
+        assertThat(report(disk.cluster).waiting()).isEqualTo((long) names * each);
         assertThat(diskBytes(disk.cluster)).isLessThan(3L * 30 * names * each + 100_000);
         // An extent for each item would take 16 bytes of the snapshot.
         assertThat(disk.cluster.restart(0)).isLessThan(8 * names * each);
