@@ -9,6 +9,8 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ public final class ClosedSession implements Session {
     /** Null once it has ended. */
     private @Nullable Remains remains;
 
+    /** The calls that wait while the disk is asked about the name. Null afterwards. */
+    private @Nullable List<Runnable> early = new ArrayList<>(0);
+
     public ClosedSession(
             Context context,
             @Nullable PartStore part,
@@ -33,7 +38,25 @@ public final class ClosedSession implements Session {
             Caller caller) {
         this.context = context;
         this.caller = new Repeats(context, this, caller);
-        Remains found = part == null ? null : Remains.find(part, port, operation, client);
+        if (part == null) {
+            open(null, opening);
+        } else {
+            Remains.seek(context, part, port, operation, client, found -> open(found, opening), this::giveUp);
+        }
+    }
+
+    private void giveUp() {
+        early = null;
+        tell(listener ->
+                listener.failed(Problem.HALTED, "what the port keeps of its clients cannot be read from disk now"));
+    }
+
+    private void open(@Nullable Remains found, Opening opening) {
+        List<Runnable> calls = early;
+        if (calls == null) {
+            return;
+        }
+        early = null;
         if (found == null || found.supersedes(opening) || opening.seek() != null) {
             tellClosed();
         } else {
@@ -42,6 +65,12 @@ public final class ClosedSession implements Session {
             tell(listener -> listener.opened(
                     found.operation(), found.ledger().nextSeq(), found.ledger().done()));
         }
+        calls.forEach(Runnable::run);
+    }
+
+    /** Returns false, and does nothing, once the session has opened. */
+    private boolean putOff(Runnable call) {
+        return early != null && early.add(call);
     }
 
     @Override
@@ -61,24 +90,31 @@ public final class ClosedSession implements Session {
 
     @Override
     public void recall(long seq) {
-        answer(seq, Repeats.ANY_VALUE);
+        if (!putOff(() -> recall(seq))) {
+            answer(seq, Repeats.ANY_VALUE);
+        }
     }
 
     /** A later one is not saved, and does not keep the repeats that come with it from their answers. */
     @Override
     public void done(long seq) {
-        if (remains != null && seq <= remains.ledger().done()) {
+        if (!putOff(() -> done(seq))
+                && remains != null
+                && seq <= remains.ledger().done()) {
             tell(listener -> listener.doneSaved(seq));
         }
     }
 
     @Override
     public void forget() {
-        end();
+        if (!putOff(this::forget)) {
+            end();
+        }
     }
 
     @Override
     public void close() {
+        early = null;
         remains = null;
         caller.close();
     }
@@ -104,6 +140,9 @@ public final class ClosedSession implements Session {
     public void leave() {}
 
     private void repeat(Operation operation, long seq, @Nullable Value value) {
+        if (putOff(() -> repeat(operation, seq, value))) {
+            return;
+        }
         if (remains != null && remains.operation() != operation) {
             end();
         }

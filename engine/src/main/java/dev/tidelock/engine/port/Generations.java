@@ -151,9 +151,14 @@ final class Generations {
         }
     }
 
-    /** Begins a generation that no session has. A worker's name stays one that is erased once it is gone. */
-    void replace(ClientLane lane) {
-        begin(lane, isEphemeral(lane) ? -(unique() | 1) : unique(), stored.wasResumed(lane.id) ? 1 : 0);
+    /** Gives each name a generation that no session has. A worker's stays one that is erased once it is gone. */
+    void replaceAll() {
+        for (ClientLane lane : port.lanes()) {
+            begin(lane, isEphemeral(lane) ? -(unique() | 1) : unique(), stored.wasResumed(lane.id) ? 1 : 0);
+        }
+        if (port.store.hasRetiredNames()) {
+            port.region.part.write(new Effect.Era(port.store.index(), unique()));
+        }
     }
 
     /** The lane is about to go. */

@@ -60,7 +60,7 @@ final class NameArchive {
     }
 
     void add(String name, long done, long generation, long pins) {
-        part.write(new Effect.Retire(end, name, done, generation, pins));
+        part.write(new Effect.Retire(end, name, done, generation, pins, stored.era()));
         part.account.countTombstones(1);
         review();
     }

@@ -139,12 +139,7 @@ final class NameIndex {
 
     private void note(String name, Search search, Chunk run, List<Value> items) {
         List<Effect.Retire> rows = RetiredNames.unpack(items);
-        search.read()
-                .put(
-                        run,
-                        rows.reversed().stream()
-                                .filter(row -> row.name().equals(name))
-                                .findFirst());
+        search.read().put(run, RetiredNames.find(name, rows));
         if (stored.runsFor(RetiredNames.hash(name)).contains(run)) {
             learn(run, rows);
         }

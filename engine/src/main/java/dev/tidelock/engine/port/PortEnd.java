@@ -104,7 +104,8 @@ public final class PortEnd extends OwnEnd {
 
     /** Null if the name has no row, or is not {@linkplain #knows known}. A lane overrules it. */
     Effect.@Nullable Retire retired(String client) {
-        return retirement == null ? null : retirement.index.row(client);
+        Effect.Retire row = retirement == null ? null : retirement.index.row(client);
+        return row == null ? null : store.retired().inPresentEra(row);
     }
 
     /** Gives a retired name its lane back, if it had more than a generation. Returns false if the port has no room for that. */
@@ -419,6 +420,6 @@ public final class PortEnd extends OwnEnd {
 
     /** See {@link dev.tidelock.engine.Admin#endGenerations}. */
     public void endGenerations() {
-        lanes().forEach(generations::replace);
+        generations.replaceAll();
     }
 }

@@ -129,8 +129,15 @@ public sealed interface Effect {
     /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. An exact one needs level 2. */
     record NamesPage(int end, long number, long keys, boolean exact, ByteString bits) implements Effect {}
 
-    /** Adds a loose row to a port's {@link RetiredNames}: all that is left of a name without a ledger. Only from level 3 on. */
-    record Retire(int end, String name, long done, long generation, long pins) implements Effect {}
+    /**
+     * Adds a loose row to a port's {@link RetiredNames}: all that is left of a name without a ledger. Only from level 3 on.
+     *
+     * @param era the port's {@link Era} when the row was written; 0 before its first
+     */
+    record Retire(int end, String name, long done, long generation, long pins, long era) implements Effect {}
+
+    /** Ends the generations in all of a port's rows so far. Each of those names is in this generation from now on. */
+    record Era(int end, long generation) implements Effect {}
 
     /**
      * Adds the latest run to a node of a port's {@link RetiredNames}.

@@ -236,7 +236,7 @@ public final class EndStore {
             generations.describe(index, out);
         }
         if (retired != null) {
-            retired.loose().forEach(out);
+            retired.describeLoose(index, out);
         }
     }
 

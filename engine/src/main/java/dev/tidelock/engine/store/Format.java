@@ -99,6 +99,7 @@ public final class Format {
     static final int RETIRE = 164;
     static final int NAMES_RUN = 165;
     static final int DROP_NAMES = 166;
+    static final int ERA = 140;
     static final int TIME_OF_DAY = 124;
     static final int OPEN_QUEUE = 125;
     static final int ENQUEUE = 126;

@@ -332,6 +332,7 @@ public final class PartStore {
             case Effect.NamesPage page ->
                 ends.get(page.end()).generations().former().set(page);
             case Effect.Retire row -> ends.get(row.end()).retired().add(row);
+            case Effect.Era era -> ends.get(era.end()).retired().begin(era);
             case Effect.NamesRun run -> ends.get(run.end()).retired().add(run);
             case Effect.DropNames drop -> ends.get(drop.end()).retired().drop(drop);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());

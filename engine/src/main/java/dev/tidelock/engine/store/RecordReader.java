@@ -191,7 +191,8 @@ public final class RecordReader {
             case Format.PARKED -> new Effect.Parked(end(), (int) number(), number(), Spelling.OWN_TAG);
             case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), false, in.readBytes());
             case Format.EXACT_NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), true, in.readBytes());
-            case Format.RETIRE -> new Effect.Retire(end(), in.readString(), number(), number(), number());
+            case Format.RETIRE -> new Effect.Retire(end(), in.readString(), number(), number(), number(), number());
+            case Format.ERA -> new Effect.Era(end(), number());
             case Format.NAMES_RUN -> new Effect.NamesRun(end(), number(), chunk(), value());
             case Format.DROP_NAMES -> new Effect.DropNames(end(), number(), small());
             case Format.RESTART -> new Effect.Restart(end(), number());

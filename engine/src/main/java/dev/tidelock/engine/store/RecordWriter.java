@@ -303,8 +303,9 @@ public final class RecordWriter {
             case Effect.Retire row -> {
                 numbers(Format.RETIRE, row.end());
                 out.writeStringNoTag(row.name());
-                numbers(row.done(), row.generation(), row.pins());
+                numbers(row.done(), row.generation(), row.pins(), row.era());
             }
+            case Effect.Era era -> numbers(Format.ERA, era.end(), era.generation());
             case Effect.NamesRun run -> {
                 numbers(Format.NAMES_RUN, run.end(), run.node());
                 chunk(run.chunk());

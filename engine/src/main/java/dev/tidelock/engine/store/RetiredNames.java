@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -45,6 +48,27 @@ public final class RetiredNames {
 
     private final NavigableSet<Long> fullNodes = new TreeSet<>();
 
+    private long era;
+
+    /** Those that the effects of a port's stock describe. */
+    public static RetiredNames describedBy(ByteString stock) {
+        var names = new RetiredNames();
+        RecordReader.readInto(0, stock, effect -> {
+            switch (effect) {
+                case Effect.Retire row -> names.add(row);
+                case Effect.NamesRun run -> names.add(run);
+                case Effect.Era era -> names.begin(era);
+                default -> {}
+            }
+        });
+        return names;
+    }
+
+    /** The name's latest row in a run's chunk. */
+    public static Optional<Effect.Retire> find(String name, List<Effect.Retire> run) {
+        return run.reversed().stream().filter(row -> row.name().equals(name)).findFirst();
+    }
+
     public static long hash(String name) {
         return Hashing.sipHash24().hashString(name, UTF_8).asLong();
     }
@@ -72,6 +96,20 @@ public final class RetiredNames {
 
     public boolean isEmpty() {
         return loose.isEmpty() && runs.isEmpty();
+    }
+
+    /** See {@link Effect.Era}. */
+    public long era() {
+        return era;
+    }
+
+    /** The row as it counts now. One that only says that its name is as good as new has no generation to end. */
+    public Effect.Retire inPresentEra(Effect.Retire row) {
+        if (row.era() == era || (row.done() == 0 && row.pins() == 0 && row.generation() <= Opening.FIRST_GENERATION)) {
+            return row;
+        }
+        boolean resumed = StoredGenerations.isOfResume(row.generation(), row.pins());
+        return new Effect.Retire(row.end(), row.name(), row.done(), era, resumed ? 1 : 0, era);
     }
 
     public List<Effect.Retire> loose() {
@@ -126,6 +164,17 @@ public final class RetiredNames {
             requireNonNull(runs.get(drop.node())).subList(0, drop.count()).clear();
             review(drop.node());
         }
+    }
+
+    void begin(Effect.Era next) {
+        era = next.generation();
+    }
+
+    void describeLoose(int end, Consumer<Effect> out) {
+        if (era != 0) {
+            out.accept(new Effect.Era(end, era));
+        }
+        loose.forEach(out);
     }
 
     void describeRuns(int end, Consumer<Effect> out) {

@@ -36,7 +36,11 @@ public final class StoredGenerations {
 
     /** A new partitioning also begins generations above the first, but pins only those names that were resumed before. */
     public boolean wasResumed(int lane) {
-        return of(lane) > Opening.FIRST_GENERATION && pins(lane) > 0;
+        return isOfResume(of(lane), pins(lane));
+    }
+
+    static boolean isOfResume(long generation, long pins) {
+        return generation > Opening.FIRST_GENERATION && pins > 0;
     }
 
     public long pins(int lane) {
