@@ -95,7 +95,10 @@ final class Applier {
         if (servingTerm > 0) {
             deliverOwn();
         }
-        if (servingTerm == 0 && !busy && !run.chunks.isBehind()) {
+        if (servingTerm == 0
+                && !busy
+                && !run.chunks.isBehind()
+                && !raft.hollow().isCatchingUp()) {
             catchUp();
         }
         raft.delivered(deliveredIndex);

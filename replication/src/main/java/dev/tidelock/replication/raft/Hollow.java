@@ -15,6 +15,7 @@ public final class Hollow {
     private final Raft raft;
     private boolean lacksChunks;
     private boolean awaited;
+    private boolean catchingUp;
 
     Hollow(Raft raft, boolean stored) {
         this.raft = raft;
@@ -39,14 +40,22 @@ public final class Hollow {
         if (awaited && !lacksChunks && raft.host.hasNoEarlierRelease()) {
             raft.host.earlyInstall(!empty).ifPresent(install -> {
                 lacksChunks = true;
+                catchingUp = true;
                 raft.writes.issue(new Write.Hollow(true));
                 raft.writes.afterSaved(install);
             });
         }
     }
 
-    void noteStreaming() {
+    /** Whether clients wait for its log to reach the leader's. Applying records and fetching chunks would only delay that. */
+    public boolean isCatchingUp() {
+        return catchingUp && lacksChunks && raft.leader() != null;
+    }
+
+    /** @param behind whether the leader has committed more than it has sent */
+    void noteStreaming(boolean behind) {
         awaited = false;
+        catchingUp &= behind;
     }
 
     /** The chunks are saved, or an operator has given up those that no survivor has. */

@@ -412,8 +412,8 @@ public final class Raft {
             host.send(from, new Mismatch(term, previous.index(), log.positionAt(hintIndex)));
             return;
         }
-        hollow.noteStreaming();
         long matchIndex = previous.index() + append.entries().size();
+        hollow.noteStreaming(matchIndex < append.commitIndex());
         log.merge(append.entries());
         log.commitTo(Math.min(append.commitIndex(), matchIndex));
         noteCommit(Math.min(append.commitIndex(), matchIndex));

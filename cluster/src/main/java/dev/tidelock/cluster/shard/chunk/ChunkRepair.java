@@ -164,7 +164,7 @@ public final class ChunkRepair {
                 }
             }
             if (!left.removeAll(settle(
-                    next.stream().limit(scarcity.isDone() ? BATCH : FIRST_BATCH).toList()))) {
+                    next.stream().limit(scarcity.isDone() ? BATCH : FIRST_BATCH).toList(), result::isDone))) {
                 Waiting.sleep(ROUND_EVERY);
                 return;
             }
@@ -173,7 +173,7 @@ public final class ChunkRepair {
     }
 
     /** Fetches what it can, and returns those that are now here or past getting. */
-    private Set<HashCode> settle(List<HashCode> batch) {
+    private Set<HashCode> settle(List<HashCode> batch, BooleanSupplier unwanted) {
         var _ = onFetchers(batch, this::findHere);
         List<HashCode> missing = chunks.missing(batch);
         ListMultimap<HashCode, String> sources = transfers.locate(copy.shard(), missing);
@@ -181,7 +181,7 @@ public final class ChunkRepair {
                 transfers.absentFromMost(copy.shard(), Sets.difference(Set.copyOf(missing), sources.keySet()));
         boolean stuck = missing.size() == batch.size() && sources.isEmpty() && gone.isEmpty();
         unoffered = stuck ? missing.getFirst() : null;
-        var _ = fetch(missing, sources);
+        var _ = fetch(missing, sources, unwanted);
         return Sets.union(gone, Sets.difference(Set.copyOf(batch), Set.copyOf(chunks.missing(missing))));
     }
 
@@ -246,13 +246,13 @@ public final class ChunkRepair {
         ListMultimap<HashCode, String> sources = transfers.locate(copy.shard(), batch);
         lost.addAll(transfers.absentFrom(copy.shard(), Sets.difference(Set.copyOf(batch), sources.keySet())));
         lost.removeAll(sources.keySet());
-        return fetch(batch, sources);
+        return fetch(batch, sources, () -> false);
     }
 
-    private boolean fetch(List<HashCode> batch, ListMultimap<HashCode, String> sources) {
+    private boolean fetch(List<HashCode> batch, ListMultimap<HashCode, String> sources, BooleanSupplier unwanted) {
         return onFetchers(
                 batch.stream().filter(sources::containsKey).toList(),
-                hash -> chunks.has(hash) || fetch(hash, sources.get(hash)));
+                hash -> chunks.has(hash) || (!unwanted.getAsBoolean() && fetch(hash, sources.get(hash))));
     }
 
     private boolean fetch(HashCode hash, List<String> servers) {
