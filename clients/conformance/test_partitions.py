@@ -21,6 +21,8 @@ from tidelock._routing import key_hash
 
 COUNT = 4
 ITEMS = 400
+UNNAMED: Json = {}
+NAMED: Json = {"client": "r"}
 
 
 def _items(many: int, keys: int = 16) -> list[Json]:
@@ -43,7 +45,10 @@ def _values(outcomes: list[Json]) -> list[Any]:
 
 
 def _fetch_all(reader: Session) -> list[Json]:
-    return list(iter(lambda: (taken := reader.call("fetch", timeoutMs=0)).get("step") and taken, None))
+    taken = []
+    while (outcome := reader.call("fetch", timeoutMs=0))["outcome"] == "completed":
+        taken.append(outcome)
+    return taken
 
 
 class Partitions(Case):
@@ -86,7 +91,7 @@ class Partitions(Case):
         driver.writer(source).put_all(list(map(as_json, items := _items(40))))
         taken = []
         # What the named ones take ahead is there for the next of that name.
-        for options in [{}] * 4 + [{"client": "r"}] * 3:
+        for options in [UNNAMED] * 4 + [NAMED] * 3:
             reader = driver.reader(sink, **options)
             taken.append(reader.call("fetch"))
             reader.call("close")
@@ -96,7 +101,7 @@ class Partitions(Case):
     @for_each_client
     def test_waiting_takes_get_later_items_or_are_cancelled(self, driver: Driver) -> None:
         give, get = self.cluster.new_meeting("divided")
-        for options in {}, {"client": "r"}:
+        for options in UNNAMED, NAMED:
             reader = driver.reader(get, **options)
             reader.call("takes", count=2)
             self.assertEqual(driver.writer(give).put({"key": "a"})["outcome"], "completed")

@@ -21,7 +21,7 @@ class Completed(_message.Message):
     def __init__(self, first_seq: _Optional[int] = ..., steps: _Optional[_Iterable[int]] = ..., values: _Optional[_Iterable[bytes]] = ..., opaque: bool = ..., negotiated: bool = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["code", "generation", "message", "next_seq", "partitioning", "port"]
+    __slots__ = ["code", "generation", "message", "next_seq", "oldest_offset", "partitioning", "port"]
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BAD_REQUEST: Error.Code
@@ -35,6 +35,7 @@ class Error(_message.Message):
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     NO_SUCH_PORT: Error.Code
+    OLDEST_OFFSET_FIELD_NUMBER: _ClassVar[int]
     OTHER_CLUSTER: Error.Code
     PARTITIONING_FIELD_NUMBER: _ClassVar[int]
     PORT_FIELD_NUMBER: _ClassVar[int]
@@ -49,9 +50,10 @@ class Error(_message.Message):
     generation: int
     message: str
     next_seq: int
+    oldest_offset: int
     partitioning: Partitioning
     port: str
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ..., next_seq: _Optional[int] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., port: _Optional[str] = ...) -> None: ...
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ..., next_seq: _Optional[int] = ..., oldest_offset: _Optional[int] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., port: _Optional[str] = ...) -> None: ...
 
 class Feed(_message.Message):
     __slots__ = ["first_seq", "most_bytes_per_second", "position", "server", "shard"]
@@ -80,7 +82,7 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "resume", "session", "stay", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "resume", "seek", "session", "stay", "throwaway", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -97,8 +99,10 @@ class Open(_message.Message):
     PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     RECONNECTS_FIELD_NUMBER: _ClassVar[int]
     RESUME_FIELD_NUMBER: _ClassVar[int]
+    SEEK_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     STAY_FIELD_NUMBER: _ClassVar[int]
+    THROWAWAY_FIELD_NUMBER: _ClassVar[int]
     UNREACHABLE_LEADER_FIELD_NUMBER: _ClassVar[int]
     WITHDRAW_FIELD_NUMBER: _ClassVar[int]
     accepts_feeds: bool
@@ -117,14 +121,16 @@ class Open(_message.Message):
     protocol: int
     reconnects: bool
     resume: bool
+    seek: Seek
     session: int
     stay: bool
+    throwaway: bool
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed", "saved_through", "saves_requests", "withdrawn"]
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "withdrawn"]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FALLBACKS_FIELD_NUMBER: _ClassVar[int]
@@ -132,6 +138,7 @@ class Opened(_message.Message):
     IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
     OTHERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
@@ -144,12 +151,13 @@ class Opened(_message.Message):
     is_put_port: bool
     leader: str
     next_seq: int
+    offset: int
     others_silent: bool
     relayed: bool
     saved_through: int
     saves_requests: bool
     withdrawn: bool
-    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ...) -> None: ...
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ...) -> None: ...
 
 class Partitioning(_message.Message):
     __slots__ = ["by", "count", "epoch", "field", "is_put_port"]
@@ -254,6 +262,16 @@ class Response(_message.Message):
     request_gap_ms: int
     saved_through: int
     def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., saved_through: _Optional[int] = ...) -> None: ...
+
+class Seek(_message.Message):
+    __slots__ = ["acknowledge", "to", "where"]
+    ACKNOWLEDGE_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    WHERE_FIELD_NUMBER: _ClassVar[int]
+    acknowledge: bool
+    to: str
+    where: str
+    def __init__(self, to: _Optional[str] = ..., where: _Optional[str] = ..., acknowledge: bool = ...) -> None: ...
 
 class Takes(_message.Message):
     __slots__ = ["cancelled", "count", "first_seq", "timeout_ms", "waited_ms"]
