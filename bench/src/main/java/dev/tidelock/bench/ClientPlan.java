@@ -6,6 +6,7 @@ import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
 import dev.tidelock.keys.KeyHash;
 import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.verify.Yields;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,6 +55,11 @@ final class ClientPlan {
 
     /** A writer's mean rate only sizes and divides the work, so a long run's is taken from this many draws. */
     private static final int DRAWS_AVERAGED = 64;
+
+    // Roughly what a put and a message cost, and the rate from which a client's operations share messages.
+    private static final double TAKES_PER_PUT = 2;
+    private static final double TAKES_PER_MESSAGE = 10;
+    private static final double MOST_MESSAGES_PER_SECOND = 200;
 
     private final List<Member> members = new ArrayList<>();
     private final Workload workload;
@@ -209,14 +215,9 @@ final class ClientPlan {
         if (groups.size() < parts) {
             groups = group(here, Member::number);
         }
-        Map<String, Double> rates = members.stream()
-                .collect(Collectors.toMap(member -> member.port().connector(), Member::putsPerSecond, Double::sum));
-        Function<List<Member>, Double> weight = group -> group.stream()
-                .mapToDouble(member -> 1
-                        + (member.writes()
-                                ? member.putsPerSecond()
-                                : rates.getOrDefault(member.port().connector(), 0.0) / 2))
-                .sum();
+        double[] work = work();
+        Function<List<Member>, Double> weight = group ->
+                group.stream().mapToDouble(member -> work[member.number()]).sum();
         groups.sort(Comparator.comparing(weight).reversed());
         List<Double> loads = new ArrayList<>(Collections.nCopies(parts, 0.0));
         List<Member> mine = new ArrayList<>();
@@ -228,6 +229,33 @@ final class ClientPlan {
             }
         }
         return mine;
+    }
+
+    /** What each client is expected to cost its process, by number, in takes a second. */
+    private double[] work() {
+        double[] work = new double[members.size()];
+        for (List<Member> clients : group(members, member -> member.port().connector())) {
+            Yields yields = new Yields(
+                    workload.deployment(clients.getFirst().port().connector()).connector());
+            Map<String, Double> puts = clients.stream()
+                    .filter(member -> member.putsPerSecond() > 0)
+                    .collect(Collectors.toMap(member -> member.port().name(), Member::putsPerSecond, Double::sum));
+            for (Member member : clients) {
+                double takes = member.entry().role() == Role.PUT
+                        ? 0
+                        : puts.entrySet().stream()
+                                        .mapToDouble(put -> put.getValue()
+                                                * yields.takesForEachPut(
+                                                        put.getKey(),
+                                                        member.port().name()))
+                                        .sum()
+                                / member.entry().clients();
+                double written = member.entry().role().answers() ? takes : member.putsPerSecond();
+                double messages = Math.min(takes + written, MOST_MESSAGES_PER_SECOND);
+                work[member.number()] = 1 + takes + TAKES_PER_PUT * written + TAKES_PER_MESSAGE * messages;
+            }
+        }
+        return work;
     }
 
     private void requireSite(String site, String place) {

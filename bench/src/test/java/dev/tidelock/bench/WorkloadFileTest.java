@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -142,6 +144,26 @@ class WorkloadFileTest {
                                 .count())
                         .max())
                 .hasValue(1);
+    }
+
+    @Test
+    void processesGetEvenSharesOfPutsAndTakes() {
+        ClientPlan plan =
+                new ClientPlan(WorkloadFile.read(QUAYMARK.resolveSibling("keyed.yaml")), 1_500_000, 1, SITES, 1);
+        Map<String, Double> offered = plan.members().stream()
+                .collect(Collectors.toMap(member -> member.port().connector(), Member::putsPerSecond, Double::sum));
+        Map<String, Integer> sharing = Map.of("crane", 14, "berth[", 5);
+        ToDoubleFunction<Member> work = member -> member.writes()
+                ? 2 * member.putsPerSecond()
+                : offered.getOrDefault(member.port().connector(), 0.0)
+                        / sharing.getOrDefault(member.port().name().replaceAll("(?<=crane).*|(?<=\\[).*", ""), 1);
+
+        DoubleSummaryStatistics loads = SITES.stream()
+                .flatMap(site -> IntStream.rangeClosed(1, 14).mapToObj(part -> plan.part(site, part, 14)))
+                .mapToDouble(part -> part.stream().mapToDouble(work).sum())
+                .summaryStatistics();
+
+        assertThat(loads.getMax()).isLessThan(1.2 * loads.getAverage());
     }
 
     @Test
