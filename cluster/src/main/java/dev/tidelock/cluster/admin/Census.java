@@ -271,10 +271,13 @@ final class Census {
 
     /**
      * Whether a log that counts names other members than the catalog does, since one of the two is from before a move of
-     * copies. No move mends that, since the catalog sees no need for one.
+     * copies. No move mends that: the catalog sees no need for one, or the one under way has no leader to make it.
      */
     boolean hasOutdatedMembers(Shard shard) {
-        return !shard.moving() && logsThatCount(shard).anyMatch(log -> !namesCopiesOf(shard, log));
+        return shard.moving()
+                ? leader(shard.id()).isEmpty()
+                        && logsThatCount(shard).anyMatch(log -> !shard.holders().containsAll(log.members()))
+                : logsThatCount(shard).anyMatch(log -> !namesCopiesOf(shard, log));
     }
 
     /** The servers whose copies gather chunks, if the shard's leader can commit nothing without them. */

@@ -34,6 +34,14 @@ class CensusTest {
     }
 
     @Test
+    void soDoesOneThatNamesAFormerCopyOfAShardThatIsMoving() {
+        Shard moving = SHARD.movingTo(List.of("s0", "s1", "s4"));
+        assertThat(leaderless(OLD, OLD, NEW).hasOutdatedMembers(moving)).isTrue();
+        assertThat(leaderless(moving.holders(), NEW, NEW).hasOutdatedMembers(moving))
+                .isFalse();
+    }
+
+    @Test
     void aMovingShardIsShortOfNoCopyWhileItsOldOnesAnswer() {
         Catalog moving = Catalogs.edited(Catalogs.crowd(4), edit -> {
             edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD));
