@@ -119,6 +119,8 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Reused names](reused-names.md): a name's numbers mean one thing.
 - [Requests carry their generation](requests-carry-generations.md): nothing acts after a `resume` or `forget`.
 - [Erased names are kept for good](erased-names.md): a late put never fires twice.
+- [Frames in place of gRPC](frames.md): one write and one ping for all of a connection's sessions.
+- [Idle sessions rest](resting-sessions.md), and a server keeps room for a failover.
 - [Retired names](retired-names.md): names that hold nothing go to disk, exactly.
 - [Requests that no server can tell apart](twin-runs.md): why only the client can say what a close or a late copy means.
 - [Java's futures are plain futures](plain-futures.md): no promise of order among handlers.

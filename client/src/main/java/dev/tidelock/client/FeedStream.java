@@ -2,11 +2,9 @@ package dev.tidelock.client;
 
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Open;
-import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 
@@ -21,7 +19,7 @@ final class FeedStream extends ClientCall.Listener<Response> {
     private final String address;
     private final Link.Listener listener;
     private final Runnable onLost;
-    private final ManagedChannel channel;
+    private final FramedChannel channel;
     private final ClientCall<Request, Response> call;
     private long lastSeq;
     private long reported;
@@ -34,8 +32,7 @@ final class FeedStream extends ClientCall.Listener<Response> {
         this.onLost = onLost;
         address = open.getFeed().getServer();
         channel = servers.channel(address);
-        call = channel.newCall(
-                PortsGrpc.getSessionMethod(), servers.traffic(channel).callOptions());
+        call = channel.newCall();
         call.start(this, new Metadata());
         call.request(Integer.MAX_VALUE);
         call.sendMessage(Request.newBuilder().setOpen(open).build());

@@ -5,13 +5,11 @@ import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
-import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
  * arrives on its connection. Its leader can say sooner, on another stream, that it hears nothing either.
+ *
+ * <p>At a crowded server, the link of an idle session <i>rests</i>: it has no stream until it is needed. So it costs the server nothing,
+ * not even in a failover.
  *
  * <p>If the leader cannot be reached, another server relays the stream: see {@link Detour}.
  */
@@ -94,7 +96,7 @@ final class Link {
     /** A port that was open may be missing for a moment while its connector is redeployed, and a new token be late. */
     private static final int REJECTED_TICKS = Loop.ticks(5_000);
 
-    private static final Request PING = Request.newBuilder().setPing(true).build();
+    static final Request PING = Request.newBuilder().setPing(true).build();
 
     private static final int PROTOCOL = 1;
     private static final SecureRandom IDS = new SecureRandom();
@@ -112,6 +114,10 @@ final class Link {
     private @Nullable FeedStream feed;
     private List<String> copies = List.of();
     private String lostLeader = "";
+    /** Where its stream was before it rested, until the one that it opens there afterwards has opened or failed. */
+    private String home = "";
+
+    private boolean resting;
     private int standbyInTicks = STANDBY_TICKS + ThreadLocalRandom.current().nextInt(STANDBY_TICKS);
     private int outcomes;
     private boolean everOpened;
@@ -148,6 +154,37 @@ final class Link {
 
     void start() {
         askNext(true);
+    }
+
+    /** A client that is sent away from a port that saves requests is awaited, so it must not miss the redirect. */
+    boolean mayRest() {
+        return crowded
+                && current != null
+                && current.quietTicks < PING_TICKS
+                && !current.savesRequests
+                && current.nextLeader.isEmpty()
+                && feed == null;
+    }
+
+    void rest() {
+        String address = Objects.requireNonNull(current).address;
+        current.cancel();
+        home = address;
+        lostLeader = "";
+        resting = true;
+    }
+
+    boolean isResting() {
+        return resting;
+    }
+
+    void rouse() {
+        resting = false;
+        // The other copies are asked a round later, unless that server has been failing.
+        searchTicks = 1;
+        if (!ask(home) || servers.isTroubled(home)) {
+            askNext(true);
+        }
     }
 
     /** The end of any later stream withdraws its requests, unless an earlier one has made them stay. */
@@ -227,6 +264,10 @@ final class Link {
         for (Stream other : streams()) {
             if (other != stream) {
                 other.stayedQuiet();
+            }
+            if (other.address.equals(home) && other.quietTicks == SUSPECT_TICKS) {
+                lostLeader = home;
+                servers.silent(home);
             }
             if (other.isUnanswered()) {
                 missed(other.address);
@@ -421,6 +462,7 @@ final class Link {
         trouble.searchEnded();
         detour.searchEnded();
         lostLeader = "";
+        home = "";
         searchTicks = 0;
         strays = 0;
         strayAtTick = FIRST_STRAY_TICKS;
@@ -445,7 +487,7 @@ final class Link {
 
     private final class Stream extends ClientCall.Listener<Response> {
         final String address;
-        final ManagedChannel channel;
+        final FramedChannel channel;
         final ClientCall<Request, Response> call;
         final Traffic traffic;
         final Grace grace = new Grace();
@@ -467,16 +509,17 @@ final class Link {
         /** On an old connection, and not yet greeted. That socket may be in TCP's back-off, or have a long queue. */
         boolean unproven;
 
+        boolean savesRequests;
         boolean dropped;
         String nextLeader = "";
 
         Stream(String address) {
             this.address = address;
             channel = servers.channel(address);
-            accepted = channel.getState(false) == ConnectivityState.READY;
+            accepted = channel.state() == ConnectivityState.READY;
             unproven = accepted;
-            traffic = servers.traffic(channel);
-            call = channel.newCall(PortsGrpc.getSessionMethod(), traffic.callOptions());
+            traffic = channel.traffic;
+            call = channel.newCall();
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
             String unreachable = current != null && !current.isUnanswered() ? "" : detour.unreachableLeader(address);
@@ -640,6 +683,9 @@ final class Link {
                 current = null;
                 lostLeader = address;
                 closeFeed();
+            } else if (address.equals(home)) {
+                home = "";
+                lostLeader = address;
             }
             call.cancel("the client has moved on", null);
         }
@@ -652,6 +698,7 @@ final class Link {
             }
             current = this;
             everOpened = true;
+            savesRequests = opened.getSavesRequests();
             fallbacks = Set.copyOf(opened.getFallbacksList());
             // Later streams go on in this generation, and are turned away once another session has opened the name.
             open = open.toBuilder()
@@ -672,7 +719,7 @@ final class Link {
         }
 
         private void follow(Redirect redirect) {
-            boolean wasLeader = current == this;
+            boolean wasLeader = current == this || address.equals(home);
             drop();
             if (wasLeader && !redirect.getLeader().isEmpty()) {
                 lostLeader = "";
@@ -707,7 +754,7 @@ final class Link {
         private void rejected(TidelockException error) {
             drop();
             lostLeader = lostLeader.equals(address) ? "" : lostLeader;
-            trouble.rejected(address, String.valueOf(error.getMessage()));
+            trouble.rejected(address, String.valueOf(error.getMessage()), error.code() == Code.TOO_MANY);
             boolean renewable =
                     error.code() == Code.UNAUTHENTICATED && servers.options().tokenSupplier() != null;
             if ((error.code() == Code.NOT_FOUND || renewable) && everOpened) {

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.NettyChannelBuilder;
@@ -21,21 +22,22 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The servers that one connection knows of, its channels to them, and which of them have been failing. */
 final class Servers {
-    private static final int MAX_MESSAGE_BYTES = 256 << 20;
+    static final int MAX_MESSAGE_BYTES = 256 << 20;
     private static final int FLOW_WINDOW_BYTES = 8 << 20;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long STANDBY_REDIAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final Duration IDLE = Duration.ofSeconds(30);
     private static final Duration STANDBY_IDLE = Duration.ofHours(1);
     /** TCP would try ever more seldom, and so be slow to find a server that has come back. */
-    private static final int CONNECT_MILLIS = 3_500;
+    static final int CONNECT_MILLIS = 3_500;
 
     private final ClusterOptions options;
     private final Loop loop;
@@ -46,10 +48,7 @@ final class Servers {
     private final List<Runnable> closers = new CopyOnWriteArrayList<>();
 
     // Owned by the loop.
-    private final Map<String, ManagedChannel> channels = new HashMap<>();
-    /** A channel that was given up may still carry streams. */
-    private final Map<ManagedChannel, Traffic> traffic = new WeakHashMap<>();
-
+    private final Map<String, FramedChannel> channels = new HashMap<>();
     private final Map<String, Long> troubledAtNanos = new HashMap<>();
 
     /** Leaders whose latest stream was relayed, and when to dial each again. Other sessions need not wait to find that out. */
@@ -114,7 +113,7 @@ final class Servers {
     }
 
     boolean isConnected(String address) {
-        return hasChannel(address) && channel(address).getState(false) == ConnectivityState.READY;
+        return hasChannel(address) && channel(address).state() == ConnectivityState.READY;
     }
 
     boolean mayDial(String address, long nowNanos) {
@@ -136,23 +135,36 @@ final class Servers {
      * reconnection back-off, which grows to two minutes. A first failure may be that of an old socket alone, so only
      * further ones to connect make it wait.
      */
-    void broken(String address, ManagedChannel channel) {
+    void broken(String address, FramedChannel channel) {
         if (channels.remove(address, channel)) {
-            boolean waits = isTroubled(address) && channel.getState(false) != ConnectivityState.READY;
+            boolean waits = isTroubled(address) && channel.state() != ConnectivityState.READY;
             troubledAtNanos.put(address, System.nanoTime() - (waits ? 0 : REDIAL_NANOS));
         }
         channel.shutdown();
     }
 
-    ManagedChannel channel(String address) {
-        return channels.computeIfAbsent(address, key -> dial(key, IDLE));
+    FramedChannel channel(String address) {
+        return channels.computeIfAbsent(address, key -> new FramedChannel(this, key, IDLE));
     }
 
-    Traffic traffic(ManagedChannel channel) {
-        return traffic.computeIfAbsent(channel, key -> new Traffic());
+    @Nullable
+    SslContext tls() {
+        return tls;
     }
 
-    private ManagedChannel dial(String address, Duration idle) {
+    /** Gives the value of a stream's authorization header, which is empty if it is to have none. It answers in a later task of the loop. */
+    void authorize(String address, Consumer<String> fetched, Consumer<Status> failed) {
+        Executor later = loop.executor();
+        if (tokens == null || !isPrivate(address)) {
+            later.execute(() -> fetched.accept(""));
+        } else {
+            tokens.fetch(
+                    header -> later.execute(() -> fetched.accept(header)),
+                    status -> later.execute(() -> failed.accept(status)));
+        }
+    }
+
+    ManagedChannel dialGrpc(String address, Duration idle) {
         NettyChannelBuilder builder = builder(address);
         if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())) {
             // There is no name to look up, and gRPC would start a thread for each dial of a crowd.
@@ -165,8 +177,8 @@ final class Servers {
 
     /** Keeps a connection ready to a server that a failover would need. Call it every few seconds. */
     void standBy(String address) {
-        ManagedChannel channel = channels.get(address);
-        ConnectivityState state = channel == null ? ConnectivityState.IDLE : channel.getState(false);
+        FramedChannel channel = channels.get(address);
+        ConnectivityState state = channel == null ? ConnectivityState.IDLE : channel.state();
         Long troubledAt = troubledAtNanos.get(address);
         if (channel != null && state == ConnectivityState.TRANSIENT_FAILURE) {
             broken(address, channel);
@@ -178,19 +190,19 @@ final class Servers {
             if (channel != null) {
                 channel.shutdown();
             }
-            channels.put(address, dial(address, STANDBY_IDLE));
-            channel(address).getState(true);
+            channels.put(address, new FramedChannel(this, address, STANDBY_IDLE));
+            channel(address).connect();
         }
     }
 
     /** Shakes hands with a server that will soon be needed. */
     void connectAhead(String address) {
         if (isDiallable(address)) {
-            if (channel(address).getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            if (channel(address).state() == ConnectivityState.TRANSIENT_FAILURE) {
                 broken(address, channel(address));
             }
             answered(address);
-            channel(address).getState(true);
+            channel(address).connect();
         }
     }
 
@@ -227,7 +239,7 @@ final class Servers {
 
     void close() {
         closers.forEach(Runnable::run);
-        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.values().forEach(FramedChannel::shutdownNow);
         channels.clear();
     }
 

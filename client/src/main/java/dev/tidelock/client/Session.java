@@ -29,6 +29,9 @@ final class Session implements Link.Listener {
     /** Closing waits less for a name, and for puts that it has left uncancelled. */
     private static final int LEAVE_TICKS = Loop.ticks(1_000);
 
+    /** How long it is idle before its link may rest. */
+    private static final int REST_TICKS = Loop.ticks(2_000);
+
     private static final int MAX_BACK_OFF_TICKS = Loop.ticks(200);
 
     /** The outcome of a call that was cancelled before it had a number. */
@@ -70,6 +73,9 @@ final class Session implements Link.Listener {
     private long unsentBytes;
     /** The latest tick that the link has counted. */
     private long linkTick;
+
+    /** The latest tick at which it was not idle. */
+    private long busyAtTick;
 
     private boolean expectsAnswers;
     private long closingSinceTick = -1;
@@ -448,7 +454,9 @@ final class Session implements Link.Listener {
         skipThrough(ticks - 1);
         linkTick = ticks;
         int idleTicks;
+        boolean rests;
         synchronized (this) {
+            rests = isDueToRest(ticks);
             if (firstSeq == 0
                     && !patient
                     && ticks * Loop.TICK_MILLIS
@@ -473,10 +481,39 @@ final class Session implements Link.Listener {
         news.deliver();
         if (trouble != null) {
             end(new TidelockException(opened.isDone() ? Code.CLOSED : Code.UNREACHABLE, trouble));
+        } else if (rests) {
+            link.rest();
+            ticker.stop();
         } else {
             link.tick(expectsAnswers);
             ticker.sleep(Math.min(idleTicks, link.idleTicks(expectsAnswers)));
         }
+    }
+
+    /** Its {@code done} must be saved first, since no later leader would hear it. */
+    private boolean isDueToRest(long ticks) {
+        busyAtTick = isIdle() ? busyAtTick : ticks;
+        if (ticks - busyAtTick < REST_TICKS || !link.mayRest()) {
+            return false;
+        }
+        if (!done.isSaved() && !done.isAwaited()) {
+            var unused = saveDone();
+        }
+        return done.isSaved();
+    }
+
+    /** Whether only a call that flushes can give it anything to send. A worker's name lasts only while it has a stream. */
+    private synchronized boolean isIdle() {
+        return isOpen()
+                && window.first() == window.next()
+                && putters.heardThrough() >= window.next() - 1
+                && takers.waiting() == 0
+                && watcher == null
+                && !options.expires();
+    }
+
+    private synchronized boolean needsLink() {
+        return failure == null && !(isIdle() && done.isSaved());
     }
 
     /** It sleeps until its next deadline. Only a flush or an event of the link can bring that forward, and both call this first. */
@@ -494,6 +531,7 @@ final class Session implements Link.Listener {
     }
 
     private void skipThrough(long tick) {
+        linkTick = link.isResting() ? Math.max(linkTick, tick) : linkTick;
         for (; linkTick < tick; linkTick++) {
             link.skipTick(expectsAnswers);
         }
@@ -511,6 +549,7 @@ final class Session implements Link.Listener {
 
     private void submitted(Call call) {
         hasTimeouts |= call.isTimed();
+        busyAtTick = ticker.ticks();
         if (unsentBytes >= Window.MESSAGE_BYTES || window.room() == 0 || (!puts && !news.isEmpty())) {
             flushIn(0);
         } else if (!flushSoon && !flushLater) {
@@ -541,6 +580,9 @@ final class Session implements Link.Listener {
         TidelockException last = finished();
         if (last != null) {
             end(last);
+        } else if (link.isResting() && needsLink()) {
+            ticker.start();
+            link.rouse();
         }
     }
 

@@ -14,9 +14,10 @@ final class Ticker {
         this.work = work;
     }
 
+    /** Also after a {@link #stop}. */
     void start() {
-        startTick = loop.tick();
-        runAt(startTick + 1);
+        startTick = startTick == NEVER ? loop.tick() : startTick;
+        runAt(loop.tick() + 1);
         loop.tickerStarted();
     }
 

@@ -11,6 +11,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,15 +52,25 @@ final class Tokens extends CallCredentials implements ClientInterceptor {
 
     @Override
     public void applyRequestMetadata(RequestInfo request, Executor ofChannel, MetadataApplier applier) {
-        executor.execute(() -> {
+        Consumer<String> apply = header -> {
             Metadata headers = new Metadata();
+            headers.put(AUTHORIZATION, header);
+            applier.apply(headers);
+        };
+        fetch(apply, applier::fail);
+    }
+
+    /** Gives the header's value, on any thread. */
+    void fetch(Consumer<String> fetched, Consumer<Status> failed) {
+        executor.execute(() -> {
+            String token;
             try {
-                headers.put(AUTHORIZATION, "Bearer " + supplier.get());
+                token = supplier.get();
             } catch (RuntimeException e) {
-                applier.fail(Status.UNAUTHENTICATED.withDescription("the token supplier failed: " + e));
+                failed.accept(Status.UNAUTHENTICATED.withDescription("the token supplier failed: " + e));
                 return;
             }
-            applier.apply(headers);
+            fetched.accept("Bearer " + token);
         });
     }
 }

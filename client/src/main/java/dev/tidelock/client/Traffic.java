@@ -18,7 +18,17 @@ final class Traffic extends ClientStreamTracer.Factory {
         return sendsLarge;
     }
 
-    /** For each call that is to count. */
+    void noteArrival() {
+        arrivals.incrementAndGet();
+    }
+
+    void noteSent(long bytes) {
+        if (bytes >= FRAME_BYTES) {
+            sendsLarge = true;
+        }
+    }
+
+    /** For each call of gRPC that is to count. */
     CallOptions callOptions() {
         return CallOptions.DEFAULT.withStreamTracerFactory(this);
     }
@@ -33,19 +43,17 @@ final class Traffic extends ClientStreamTracer.Factory {
         return new ClientStreamTracer() {
             @Override
             public void outboundWireSize(long bytes) {
-                if (bytes >= FRAME_BYTES) {
-                    sendsLarge = true;
-                }
+                noteSent(bytes);
             }
 
             @Override
             public void inboundMessage(int number) {
-                arrivals.incrementAndGet();
+                noteArrival();
             }
 
             @Override
             public void inboundWireSize(long bytes) {
-                arrivals.incrementAndGet();
+                noteArrival();
             }
         };
     }

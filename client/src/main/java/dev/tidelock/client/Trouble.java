@@ -8,7 +8,7 @@ import java.util.logging.Logger;
 /**
  * Why a {@link Link} gets no answers, in words for an error. Owned by the connection's loop.
  *
- * <p>A search has many failures, and the latest is seldom the cause. Two outrank it: streams that keep being reset, and
+ * <p>A search has many failures, and the latest is seldom the cause. Three outrank it: streams that keep being reset, a server without room, and
  * a leader that others name but that cannot be reached. A call without a timeout never fails, so those are also logged.
  */
 final class Trouble {
@@ -23,6 +23,8 @@ final class Trouble {
     private String latest = "no server has answered";
     private String leader = "";
     private String leaderCause = "";
+    private String full = "";
+    private String fullCause = "";
     private String resetAddress = "";
     private String resetCause = "";
     private int resets;
@@ -35,6 +37,9 @@ final class Trouble {
 
     /** While no stream is open. */
     String words() {
+        if (!full.isEmpty() && (leader.isEmpty() || leader.equals(full))) {
+            return full + " has no room for the session: " + fullCause;
+        }
         if (leader.isEmpty() || keepsBeingReset()) {
             return wordsOr(latest);
         }
@@ -61,7 +66,9 @@ final class Trouble {
         }
     }
 
-    void rejected(String address, String cause) {
+    void rejected(String address, String cause, boolean forRoom) {
+        full = forRoom ? address : "";
+        fullCause = cause;
         latest = address + ": " + cause;
         if (address.equals(leader)) {
             leader = "";
@@ -69,6 +76,7 @@ final class Trouble {
     }
 
     void broke(String address, String cause) {
+        full = address.equals(full) ? "" : full;
         latest = address + ": " + cause;
         if (address.equals(leader)) {
             leaderCause = cause;
@@ -87,12 +95,13 @@ final class Trouble {
     }
 
     void searchIsLong() {
-        if (!leader.isEmpty()) {
+        if (!leader.isEmpty() || !full.isEmpty()) {
             warn();
         }
     }
 
     void searchEnded() {
+        full = "";
         leader = "";
     }
 

@@ -147,8 +147,9 @@ final class Drill {
         }
     }
 
+    /** Clients come by both protocols. */
     private Tidelock connect(ClusterOptions options) {
-        connections.add(Tidelock.connect(options));
+        connections.add(Tidelock.connect(options.withGrpcOnly(connections.size() % 2 == 1)));
         return connections.getLast();
     }
 }

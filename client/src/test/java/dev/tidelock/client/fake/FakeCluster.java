@@ -163,6 +163,10 @@ public final class FakeCluster implements AutoCloseable {
         return Set.copyOf(port(port).clients.keySet());
     }
 
+    public synchronized long streamsAt(String port) {
+        return streams.stream().filter(stream -> stream.port().equals(port)).count();
+    }
+
     public synchronized void advisePingsAfter(int millis) {
         pingAfterMillis = millis;
     }

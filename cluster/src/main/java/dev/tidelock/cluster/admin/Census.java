@@ -179,11 +179,20 @@ final class Census {
                 Streams.concat(
                                 setAside.stream().map(SetAside::inWords),
                                 problems.stream(),
-                                Problems.ofCopies(catalog).stream())
+                                Problems.ofCopies(catalog).stream(),
+                                fullServers())
                         .toList(),
                 page.later() == 0
                         ? null
                         : new Status.Rest(page.later(), page.rows().getLast().name(), laterProblems(page)));
+    }
+
+    private Stream<String> fullServers() {
+        return surveys.entrySet().stream()
+                .filter(server -> server.getValue().full() != null)
+                .map(server -> server.getKey() + " turns sessions away: "
+                        + server.getValue().full())
+                .sorted();
     }
 
     /** The servers have also told of their troubled parts, whichever page those are on. */

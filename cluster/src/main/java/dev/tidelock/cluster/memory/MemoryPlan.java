@@ -8,6 +8,7 @@ import dev.tidelock.net.environment.Environment;
 import dev.tidelock.net.environment.Expiring;
 import dev.tidelock.net.environment.PerServer;
 import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one place where a server's heap is divided. The connectors' definitions take what they need, up to half. Each other
@@ -33,6 +35,8 @@ public final class MemoryPlan {
             new PerServer<>(() -> new MemoryPlan(Environment.current().heapBytes()));
 
     private static final long HEAD_BYTES = 4 << 20;
+
+    private static final Duration REFUSAL_LASTS = Duration.ofSeconds(15);
 
     private static final int SHARES = 32;
     private static final long WEIGH_EVERY_MILLIS = 200;
@@ -72,6 +76,8 @@ public final class MemoryPlan {
      */
     public record ShardShare(long bytes, long stepBytes, long headBytes, int chunkGrowth) {}
 
+    private record Refusal(String reason, long atNanos) {}
+
     private record Shards(LongSupplier heldBytes, Runnable reshare) {}
 
     /** Connections and gRPC streams, while they hold nothing. */
@@ -100,6 +106,7 @@ public final class MemoryPlan {
             () -> CompletableFuture.runAsync(this::weighQueues, Threads.VIRTUAL),
             Duration.ofMillis(WEIGH_EVERY_MILLIS));
 
+    private volatile @Nullable Refusal refusal;
     private volatile long queueBytes;
     private volatile long definitionBytes;
     private volatile Map<Use, Long> lentBytes = Map.of();
@@ -115,6 +122,17 @@ public final class MemoryPlan {
 
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** A client's stream has been turned away for that reason. */
+    public void noteFull(String reason) {
+        refusal = new Refusal(reason, Time.nanos());
+    }
+
+    /** Null unless a stream has lately been turned away. Its client keeps trying. */
+    public @Nullable String whyFull() {
+        Refusal latest = refusal;
+        return latest != null && Time.nanos() - latest.atNanos() < REFUSAL_LASTS.toNanos() ? latest.reason() : null;
     }
 
     /** See {@link Footprint#on}. */

@@ -15,9 +15,6 @@ import java.util.SequencedMap;
 final class Retirement extends Occupant.Paged {
     private static final int LEVEL = 3;
 
-    /** The latest idle lanes stay while memory is ample: as many as would fill a chunk at this size. */
-    private static final int BYTES_A_LANE = 256;
-
     final NameIndex index;
     final NameArchive archive;
 
@@ -85,8 +82,9 @@ final class Retirement extends Occupant.Paged {
     @Override
     protected void reviewed() {}
 
+    /** The latest idle lanes stay while memory is ample, up to a chunk's worth. Each failover builds them again. */
     private void trim() {
-        long kept = evicted ? 0 : part.context.host.chunks().chunkBytes() / BYTES_A_LANE;
+        long kept = evicted ? 0 : part.context.host.chunks().chunkBytes() / KeptOutcomes.LANE_BYTES;
         while (idle.size() > kept && canRetire()) {
             retireOldest();
         }

@@ -45,13 +45,15 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     private record Client(Outlet outlet, ConnectionStreams streams) {}
 
     private final MemoryPlan plan;
+    private final SessionRoom room;
     private final Metrics metrics;
     private final SharedPool.Claim allocated;
     private final BufferPool pool = new BufferPool(this::count);
     private final RateLimiter warnings = RateLimiter.create(0.1);
     private final Map<Route, Client> clients = new ConcurrentHashMap<>();
 
-    CallBuffers(MemoryPlan plan, Metrics metrics) {
+    CallBuffers(MemoryPlan plan, SessionRoom room, Metrics metrics) {
+        this.room = room;
         this.plan = plan;
         this.metrics = metrics;
         this.allocated = plan.network.new Claim();
@@ -88,7 +90,7 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         if (accepted instanceof Channel channel) {
             Route route = new Route(channel.remoteAddress(), channel.localAddress());
-            var client = new Client(new Outlet(), new ConnectionStreams(plan.connections, channel));
+            var client = new Client(new Outlet(), new ConnectionStreams(plan.connections, room, channel));
             channel.pipeline().addFirst(client.outlet(), client.streams());
             BbrRenewal.addIfNeeded(channel);
             clients.put(route, client);
@@ -101,17 +103,26 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     StreamTransport carrier(ServerCall<?, ?> call) {
         CallWatch watch = CallWatch.current();
         Client client = clientOf(call);
-        var room = new AnswerClaim(
+        var answers = new AnswerClaim(
                 plan.answers,
                 client == null ? new Outlet() : client.outlet(),
                 watch.seat()::isWindowShut,
                 () -> shed(watch));
         return new StreamTransport(
                 new Unsent(plan.answers, () -> shed(watch)),
-                room,
+                answers,
                 watch::onSlowUpload,
                 watch::ending,
-                watch.seat()::heardAtNanos);
+                watch.seat()::heardAtNanos,
+                client == null ? room.new Share(0) : client.streams().sessions);
+    }
+
+    /** For a connection that turns out not to speak HTTP/2. */
+    FramedSessions framed(Channel channel, FramedSessions.Service service) {
+        clients.remove(new Route(channel.remoteAddress(), channel.localAddress()));
+        channel.pipeline().remove(ConnectionStreams.class);
+        return new FramedSessions(
+                service, channel.pipeline().get(Outlet.class), room.new Share(FramedSessions.STREAM_BYTES));
     }
 
     private @Nullable Client clientOf(ServerCall<?, ?> call) {
@@ -126,6 +137,10 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
 
     private void shed(CallWatch call) {
         call.cancel();
+        noteShed();
+    }
+
+    void noteShed() {
         metrics.streamShed();
         if (warnings.tryAcquire()) {
             LOG.warn("Ending stalled gRPC streams, since clients' buffers are near their limit");

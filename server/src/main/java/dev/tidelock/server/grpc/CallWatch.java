@@ -7,7 +7,6 @@ import io.grpc.ServerCall;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +20,6 @@ final class CallWatch extends ServerStreamTracer {
 
     /** gRPC reports a close by the peer and its own, after a keepalive or at shutdown, with the same code. */
     private static final String CLOSED_BY_PEER = "connection terminated";
-
-    /** A client would have had a ping answered by then, but for its own requests before it. */
-    private static final long SLOW_UPLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** What one call holds is not known. If it is less than this, the excess grows, and with it the calls that go. */
-    private static final int GUESSED_BYTES = 512 << 10;
 
     enum Ending {
         /** The client cancelled the call, or its deadline passed. */
@@ -42,12 +35,7 @@ final class CallWatch extends ServerStreamTracer {
     private Context.@Nullable CancellableContext context;
     private ConnectionStreams.@Nullable Seat seat;
     private long requestsWanted;
-    private Runnable onSlowUpload = () -> {};
-
-    /** Whether bytes have arrived since the last response, and when the first did. */
-    private boolean uploading;
-
-    private long uploadingSinceNanos;
+    private final SlowUpload upload = new SlowUpload();
     private volatile boolean shed;
     private volatile Ending ending = Ending.OTHERWISE;
     private volatile boolean awaitsNextRequest;
@@ -57,17 +45,8 @@ final class CallWatch extends ServerStreamTracer {
 
     /** It can be evicted from the pool from {@link #watch} until its call ends or is cancelled. */
     CallWatch(SharedPool network, Consumer<CallWatch> onEvicted) {
-        buffers = network.new Claim(() -> onEvicted.accept(this)) {
-            @Override
-            protected long stalledSinceNanos(long sinceNanos, long nowNanos, SharedPool.Claim rival) {
-                return isStalled() ? progressAtNanos : NOT_STALLED;
-            }
-
-            @Override
-            public long evict() {
-                return super.evict() + GUESSED_BYTES;
-            }
-        };
+        buffers = new BufferClaim(
+                network, () -> isStalled() ? progressAtNanos : BufferClaim.NOT_STALLED, () -> onEvicted.accept(this));
     }
 
     /** That of the call that is starting on this thread. */
@@ -91,7 +70,7 @@ final class CallWatch extends ServerStreamTracer {
             @Override
             public void sendMessage(A response) {
                 super.sendMessage(response);
-                uploading = false;
+                upload.answered();
                 // Heartbeats, which always fit, must not count.
                 if (!isReady()) {
                     progressAtNanos = System.nanoTime();
@@ -102,7 +81,7 @@ final class CallWatch extends ServerStreamTracer {
 
     /** Runs {@code heartbeat} again and again while bytes keep arriving and no response leaves. */
     void onSlowUpload(Runnable heartbeat) {
-        onSlowUpload = heartbeat;
+        upload.onSlow(heartbeat);
     }
 
     ConnectionStreams.Seat seat() {
@@ -141,13 +120,7 @@ final class CallWatch extends ServerStreamTracer {
     public void inboundWireSize(long bytes) {
         long nowNanos = System.nanoTime();
         progressAtNanos = nowNanos;
-        if (!uploading) {
-            uploading = true;
-            uploadingSinceNanos = nowNanos;
-        } else if (nowNanos - uploadingSinceNanos >= SLOW_UPLOAD_NANOS) {
-            uploadingSinceNanos = nowNanos;
-            onSlowUpload.run();
-        }
+        upload.arrived(nowNanos);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.api.Connections;
-import dev.tidelock.server.api.Failure;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -50,8 +49,7 @@ final class ConnectionStreams extends ChannelDuplexHandler {
         void require() {
             long seatedBytes = STREAM_BYTES * seated.size();
             if (!claim.tryHold("", seatedBytes, seatedBytes + STREAM_BYTES * (1 + strays))) {
-                throw Failure.TOO_MANY.because("this connection has " + seated.size()
-                        + " streams open, the limit for what the server's heap has free");
+                throw sessions.noSeat(seated.size());
             }
             seated.add(stream);
         }
@@ -84,6 +82,8 @@ final class ConnectionStreams extends ChannelDuplexHandler {
         }
     }
 
+    final SessionRoom.Share sessions;
+
     private final SharedPool.Claim claim;
     private final Channel channel;
     private final Set<Integer> seated = new HashSet<>(0);
@@ -96,7 +96,8 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     private boolean reviewDue;
     private boolean paused;
 
-    ConnectionStreams(SharedPool connections, Channel channel) {
+    ConnectionStreams(SharedPool connections, SessionRoom room, Channel channel) {
+        this.sessions = room.new Share(STREAM_BYTES);
         this.claim = connections.new Claim();
         this.channel = channel;
         Connections.setIdle(channel, true);

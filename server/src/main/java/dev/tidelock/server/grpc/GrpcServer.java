@@ -28,6 +28,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.InternalNettyServerCredentials;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
@@ -40,7 +41,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code Ports}, {@code Admin}, health checks and reflection. Calls run on the network threads, and never block them. */
+/** Serves {@code Ports}, also {@linkplain FramedSessions in frames}, and {@code Admin}, health checks and reflection. Calls run on the network threads, and never block them. */
 public final class GrpcServer implements Closeable {
     static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -51,9 +52,9 @@ public final class GrpcServer implements Closeable {
 
     // A fixed window bounds what a paused stream holds, and saves the pings by which gRPC would tune it.
     private static final int WINDOW_BYTES = 2 << 20;
-    private static final int STREAMS_PER_CONNECTION = 16_384;
+    static final int STREAMS_PER_CONNECTION = 16_384;
     // Finds a client that has vanished without closing, so that its leases can run out.
-    private static final long KEEPALIVE_SECONDS = 10;
+    static final long KEEPALIVE_SECONDS = 10;
 
     // They would print a stack trace for each client that speaks the wrong protocol, and for each stream that is reset
     // with responses unsent or as a stray. The fields keep the settings alive.
@@ -66,9 +67,9 @@ public final class GrpcServer implements Closeable {
                 && (cause.error() == Http2Error.STREAM_CLOSED || cause.error() == Http2Error.ENHANCE_YOUR_CALM)));
     }
 
-    /** Starts a client's stream, whether it came by gRPC or through another server. */
+    /** Starts a client's stream, whether it came by gRPC, in frames or through another server. */
     @FunctionalInterface
-    private interface Streams {
+    interface Streams {
         PortStream start(
                 ServerCall<Request, PortResponse> call,
                 StreamTransport streamTransport,
@@ -96,7 +97,8 @@ public final class GrpcServer implements Closeable {
             HealthCheck health)
             throws IOException {
         MemoryPlan plan = MemoryPlan.ofServer();
-        var buffers = new CallBuffers(plan, metrics);
+        var room = new SessionRoom(plan.connections, plan::noteFull);
+        var buffers = new CallBuffers(plan, room, metrics);
         var roundTrips = new RoundTrips(clientLocator);
         Streams streams = (call, streamTransport, authorization, requireSeat) -> {
             var stream = new PortStream(
@@ -121,7 +123,7 @@ public final class GrpcServer implements Closeable {
         };
         tunnels.onAccept((tunnel, authorization) -> {
             var call = new RelayedCall(tunnel, network.current(), plan);
-            call.start(streams.start(call, call.carrier(), authorization.toStringUtf8(), call::requireSeat));
+            call.start(streams.start(call, call.carrier(room), authorization.toStringUtf8(), call::requireSeat));
         });
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
@@ -134,7 +136,17 @@ public final class GrpcServer implements Closeable {
                 .build();
 
         var adminService = new AdminService(admin, authenticator, network);
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
+        var framed = new FramedSessions.Service(
+                streams, plan, () -> PingAdvice.millis(metrics.openStreams()), buffers::noteShed);
+        var protocols = new ProtocolSwitch(
+                certificate == null
+                        ? null
+                        : GrpcSslContexts.configure(certificate.forClients()).build(),
+                channel -> buffers.framed(channel, framed));
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(
+                        address, InternalNettyServerCredentials.create(protocols))
+                // gRPC would end each connection that does not speak HTTP/2.
+                .handshakeTimeout(Long.MAX_VALUE, TimeUnit.MILLISECONDS)
                 .bossEventLoopGroup(network.threads())
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
@@ -166,10 +178,6 @@ public final class GrpcServer implements Closeable {
                         new HealthService(health, network).definition(), HealthGrpc.getServiceDescriptor()))
                 .addService(Reflection.service(adminService));
         buffers.install(builder);
-        if (certificate != null) {
-            builder.sslContext(
-                    GrpcSslContexts.configure(certificate.forClients()).build());
-        }
         return new GrpcServer(builder.build().start());
     }
 

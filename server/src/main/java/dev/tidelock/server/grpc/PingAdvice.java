@@ -22,10 +22,14 @@ final class PingAdvice {
         return toldMillis == FIRST_MILLIS && streams >= CROWD;
     }
 
+    static int millis(long streams) {
+        return Math.clamp(1_000 * streams / PINGS_PER_SECOND, FIRST_MILLIS, LONGEST_MILLIS);
+    }
+
     /** For {@code ping_after_ms}, on a server with so many streams: 0 if the client knows it already. */
     int next(long streams) {
         int before = toldMillis;
-        toldMillis = Math.clamp(1_000 * streams / PINGS_PER_SECOND, FIRST_MILLIS, LONGEST_MILLIS);
+        toldMillis = millis(streams);
         return toldMillis == before ? 0 : toldMillis;
     }
 }

@@ -216,6 +216,14 @@ final class PortStream extends ServerCall.Listener<Request> {
             return;
         }
         Open open = first.request().getOpen();
+        if (ports.self().equals(ports.leader(route.shard()))) {
+            try {
+                atEnd.add(streamTransport.sessions().add(open));
+            } catch (ApiException e) {
+                fail(e);
+                return;
+            }
+        }
         if (route.operation() == Operation.TAKE && !route.isClosed() && open.getAcceptsFeeds()) {
             readerRelief = relief.relieve(route.shard(), open.getNear(), thread, this::send);
         }

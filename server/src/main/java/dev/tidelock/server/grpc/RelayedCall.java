@@ -47,7 +47,7 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
         }
     }
 
-    StreamTransport carrier() {
+    StreamTransport carrier(SessionRoom room) {
         Runnable shed = () -> thread.execute(this::end);
         return new StreamTransport(
                 new Unsent(answers, shed),
@@ -57,7 +57,8 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
                 () -> tunnel.ending() == Tunnel.Ending.BY_CLIENT
                         ? CallWatch.Ending.DISCONNECTED
                         : CallWatch.Ending.OTHERWISE,
-                () -> heardAtNanos);
+                () -> heardAtNanos,
+                room.new Share(0));
     }
 
     void start(Listener<Request> stream) {

@@ -15,7 +15,8 @@ import java.io.UncheckedIOException;
 final class RequestMarshaller implements MethodDescriptor.Marshaller<Request> {
     static final int REQUEST_BYTES = 8 << 20;
 
-    private static final Request TOO_LARGE = Request.newBuilder().build();
+    /** Stands for a request that was not decoded. */
+    static final Request TOO_LARGE = Request.newBuilder().build();
 
     private final MethodDescriptor.Marshaller<Request> protobuf =
             PortsGrpc.getSessionMethod().getRequestMarshaller();

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * encode them. It belongs to the stream's thread.
  */
 final class ResponseWriter {
-    private static final int UNSENT_BYTES = 256 << 10;
+    static final int UNSENT_BYTES = 256 << 10;
     private static final long RETRY_MILLIS = 100;
 
     private final ServerCall<Request, PortResponse> call;

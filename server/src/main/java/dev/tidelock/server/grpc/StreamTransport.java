@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /**
  * What a {@link PortStream} needs of the way by which its client came, beyond the call itself. That is a gRPC
- * connection, or another server's {@link Relay}.
+ * connection, one of {@link FramedSessions}, or another server's {@link Relay}.
  *
  * @param room for its large responses
  * @param onSlowUpload see {@link CallWatch#onSlowUpload}
@@ -18,4 +18,5 @@ record StreamTransport(
         AnswerClaim room,
         Consumer<Runnable> onSlowUpload,
         Supplier<CallWatch.Ending> ending,
-        LongSupplier heardAtNanos) {}
+        LongSupplier heardAtNanos,
+        SessionRoom.Share sessions) {}

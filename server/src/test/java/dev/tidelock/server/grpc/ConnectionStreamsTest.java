@@ -96,7 +96,8 @@ class ConnectionStreamsTest {
     }
 
     private Server start() throws IOException {
-        var buffers = new CallBuffers(plan, new Metrics(_ -> List.of(), () -> true));
+        var buffers = new CallBuffers(
+                plan, new SessionRoom(plan.connections, _ -> {}), new Metrics(_ -> List.of(), () -> true));
         var builder = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .bossEventLoopGroup(thread)
                 .workerEventLoopGroup(thread)

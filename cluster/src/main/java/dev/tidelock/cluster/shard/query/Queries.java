@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.LogStatus;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -106,6 +107,7 @@ public final class Queries {
      * @param blocked null from release 0.5.0
      * @param congested the peers that it hears, but late
      * @param revoked a digest of the tokens that it refuses; null from release 0.5.0
+     * @param full why it turns streams away; null if it does not
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
@@ -121,7 +123,8 @@ public final class Queries {
             int newestLevel,
             Status.@Nullable Certificate certificate,
             Status.@Nullable BugsMet bugs,
-            @Nullable Long revoked) {}
+            @Nullable Long revoked,
+            @Nullable String full) {}
 
     /** What blocks some of a deployment's buffers and cells. */
     public record Blocked(long deployment, PartReport.Blockage blockage) {}
@@ -272,7 +275,8 @@ public final class Queries {
                 newestLevel,
                 certificate.get().orElse(null),
                 bugsMet(),
-                revoked.getAsLong());
+                revoked.getAsLong(),
+                MemoryPlan.ofServer().whyFull());
     }
 
     private static Status.@Nullable BugsMet bugsMet() {
