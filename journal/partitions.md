@@ -67,6 +67,22 @@ model of 80 two-core machines (`BalancerTest`), with Quaymark at 1,500,000 puts 
 At 1,000,000 it is 1.38, down from 1.65. Without partitions one connector sends 2.6 times the mean wherever it runs. Weighing uplinks there gained nothing, and in one seed of 24
 a slowed machine kept its large part for 23 s in place of 11. So they are weighed only while no part sends over twice the mean.
 
+### Too many moves
+
+On 80 real machines at 1,500,000 it made 190 to 330 moves in each first minute of load, also on a cluster that it had already evened out, and 60 to 190 a minute later on.
+The host took 0.6 to 1 core from about a sixth of the machines at any time, each for under a minute. Relieving those needs three moves at once all the time, and three moves
+counted as a shift of the load, after which the whole cluster is evened out closely. So it never left that mode.
+
+A shift is now measured: a tenth of the load has passed to other parts since the last evening out, or servers have come or gone. A rate that rises everywhere is none.
+In the model, with a ramp of 30 s and such thefts, over four seeds:
+
+| | Moves in the first minute | Moves a minute later on | Load that is paused in a minute | Work on badly overloaded machines |
+|---|--:|--:|--:|--:|
+| Three moves are a shift | 152 | 139 | 58% | 6.7% |
+| **The shares must have changed too** | 52 | 66 | 31% | 7.3% |
+
+The busiest real server sent 1.6 to 1.9 times the mean, before either change. Part of that is right: machines that had lost their cores had been emptied, and counted in the mean.
+
 ## The oracle
 
 A third of the cluster simulator's seeds add a name that is deployed now whole and now in up to three partitions. Its clients guess partitions and follow 421 and 412.

@@ -27,7 +27,7 @@ public final class Balancer {
     /** So long must something be clearly amiss before anything is done. */
     private static final double AMISS_SECONDS = 2;
 
-    /** If this many changes are needed at once, or a new leader, the load has shifted, and the whole cluster is evened out closely. */
+    /** If this many changes are needed at once, or a new leader, and the load has shifted, the whole cluster is evened out closely. */
     private static final int UPHEAVAL = 3;
 
     /** That lasts this long, whatever is left: real machines always differ a little, so it would never end by itself. */
@@ -69,6 +69,10 @@ public final class Balancer {
     private final List<Entry> underWay = new ArrayList<>();
     private final Deque<Entry> recent = new ArrayDeque<>();
     private @Nullable LoadSnapshot loadSnapshot;
+
+    /** That for which the whole cluster was last evened out. */
+    private Spread evenedOut = Spread.NONE;
+
     private double reviewed = Double.NaN;
     private double amissSince = Double.POSITIVE_INFINITY;
     private double lastAmiss = Double.NEGATIVE_INFINITY;
@@ -94,11 +98,13 @@ public final class Balancer {
             }
             amissSince = Double.POSITIVE_INFINITY;
             lastAmiss = calm ? now : lastAmiss;
-            if (needed.size() < UPHEAVAL && needed.stream().noneMatch(Decision.Lead.class::isInstance)) {
+            boolean few = needed.size() < UPHEAVAL && needed.stream().noneMatch(Decision.Lead.class::isInstance);
+            if (few || !Spread.of(seen).differsFrom(evenedOut)) {
                 return needed;
             }
             lastUpheaval = now;
         }
+        evenedOut = Spread.of(seen);
         return Planner.plan(seen, Tolerance.NARROW);
     }
 

@@ -311,6 +311,24 @@ class BalancerTest {
     }
 
     @Test
+    void aLoadThatComesBackAsItWasCausesFewMoves() {
+        World world = new World(1, 80, 1_500_000);
+        world.partitionEvery(25_000);
+        world.run(40);
+        world.rate = 0;
+        world.run(20);
+        double began = world.now;
+        // The host takes most of two machines meanwhile, which must be relieved.
+        List.of("s5", "s50").forEach(server -> world.speeds.put(server, 0.4));
+        for (int second = 1; second <= 40; second++) {
+            world.rate = 1_500_000 * Math.min(1, second / 20.0);
+            world.run(1);
+        }
+
+        assertThat(world.decisionsSince(began)).isBetween(2L, 25L);
+    }
+
+    @Test
     void partitionsStayApartThoughTheirClientsAreAtOneSite() {
         World world = new World(1, 12, 20_000);
         String hottest = world.hottest("manifest");
