@@ -383,10 +383,12 @@ final class Closings {
         long heardTicket = request.ticket;
         long askedTicket = request.askedTicket;
         Outlook outlook = new Outlook(view) {
-            // It is then supposed to have any item.
+            // Another end is then supposed to have any item. The request's own is known, and any other could give it a rival.
             @Override
             public boolean ready(int end) {
-                return super.ready(end) && (end == port.viewIndex || !mayHaveUnseen(view.end(end), askedTicket));
+                return end == port.viewIndex
+                        ? super.ready(end) || (port.hasSupply() && isWorthWaitingFor(port, request))
+                        : super.ready(end) && !mayHaveUnseen(view.end(end), askedTicket);
             }
 
             // A rival's next item is worth waiting for, unless its backlog has gone first once already.

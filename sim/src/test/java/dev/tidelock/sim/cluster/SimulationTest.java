@@ -144,6 +144,11 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
+    @Test
+    void norAPutThatARoundFromBeforeARelaysHandoverStillHolds() {
+        assertThat(Seeds.run(Simulation::runPolled, 1428, 1).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {19496, 22936, 23181})
     void noLowPutIsRefusedForAHighItemThatHasJustLeft(long seed) {

@@ -83,6 +83,25 @@ class TrueRefusalsTest {
         assertThat(writer.hears()).containsExactly("1 completed");
     }
 
+    /** No item gets round the loop, but one that is not known might, and so seems to rule out the loss. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70})
+    void aPutIsJudgedByItsOwnItemWhileAFallenRoundStillHoldsIt(int millisBeforeFailover) {
+        Lockstep cluster = new Lockstep("""
+                (in, other) {
+                  lossy(in, m) filter<"value != 3">(other, m) fifo1(m, m) fifo1(other, m) sync(other, k) sync(m, far)
+                  sync(k, x) sync(far, x) transformer<"value + 1">(x, x)
+                }""", "x=0 k=0 far=0 m=1 other=1 in=2");
+        cluster.spread(20);
+        cluster.run(500);
+        Service writer = cluster.open("in");
+        writer.session.put(1, item(1), 0);
+        cluster.run(millisBeforeFailover);
+        cluster.elect(1);
+        cluster.run(1000);
+        assertThat(writer.hears()).endsWith("1 completed");
+    }
+
     @Test
     void aHalfThatIsCutOffStillAnswers() {
         Lockstep cluster = new Lockstep(QUEUE, APART);
