@@ -138,7 +138,7 @@ final class DeferredShares {
 
     /** Whether the port's pledge should outlast its rounds. */
     boolean flowsAt(LiveEnd port) {
-        return flowing && lane != null && lane.end == port;
+        return flowing && lane != null && lane.end.equals(port);
     }
 
     boolean has(RoundId round) {

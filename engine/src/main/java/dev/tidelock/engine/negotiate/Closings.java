@@ -383,7 +383,8 @@ final class Closings {
         long heardTicket = request.ticket;
         long askedTicket = request.askedTicket;
         Outlook outlook = new Outlook(view) {
-            // Another end is then supposed to have any item. The request's own is known, and any other could give it a rival.
+            // Another end is then supposed to have any item. The request's own is known, and any other could give it a
+            // rival.
             @Override
             public boolean ready(int end) {
                 return end == port.viewIndex

@@ -54,7 +54,7 @@ class DeferredSharesTest {
     @ValueSource(ints = {3, BATCH})
     void aNewLeaderRepeatsAllThatWasNotConfirmed(int confirmedOfRun) {
         stream(50, true);
-        long done = sent + confirmedOfRun;
+        int done = sent + confirmedOfRun;
         stream(20, false);
         cluster.run(10);
         out.session.done(done);
@@ -63,12 +63,12 @@ class DeferredSharesTest {
 
         Service again = cluster.resume("out", "reader");
         assertThat(again.hears()).containsExactly("opened at " + (sent + 1) + " after done " + done);
-        again.session.takeAll(done + 1, (int) (sent - done), Session.NO_TIMEOUT);
+        again.session.takeAll(done + 1, sent - done, Session.NO_TIMEOUT);
         cluster.run(50);
 
         assertThat(cluster.count("recovered_copies")).isPositive();
-        assertThat(again.taken).isEqualTo(out.taken.subList((int) done, sent));
-        assertThat(again.steps).isEqualTo(out.steps.subList((int) done, sent));
+        assertThat(again.taken).isEqualTo(out.taken.subList(done, sent));
+        assertThat(again.steps).isEqualTo(out.steps.subList(done, sent));
     }
 
     @Test
