@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.keys.KeyHash;
 import dev.tidelock.keys.KeyPath;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,10 @@ import org.jspecify.annotations.Nullable;
  * {@link Tidelock#caller} opens one. Any thread may call, and any number of calls may be under way.
  *
  * <p>A reply is known by its request's {@code seq}: {@code job.seq}, as in what leaves a {@code jobs}, or else {@code seq}. A name's
- * numbers go on after a restart, so a reply to an earlier process is never taken for that of a new call.
+ * numbers go on after a restart, so a reply to an earlier process is never taken for that of a new call. Each partition has numbers of its
+ * own. So where a key picks it, the reply must also have the request's key, in the {@code value} beside that {@code seq}.
  */
 public final class Caller implements AutoCloseable {
-    private static final List<KeyPath> SEQ = List.of(KeyPath.of("job.seq"), KeyPath.of("seq"));
-
     /** Hears how one call goes, on the connection's network thread, so it must not block. */
     public interface Listener {
         /** Each outcome of the request's put. It may come after the reply. */
@@ -36,11 +37,17 @@ public final class Caller implements AutoCloseable {
 
     private record Numbered(int partition, long seq) {}
 
+    /** Where a reply may have its request's stamp. The key is null if all calls go to one partition. */
+    private record StampPlace(KeyPath seq, @Nullable KeyPath key) {}
+
+    private static final Numbered NO_REQUEST = new Numbered(0, 0);
+
     private final PortWriter writer;
     private final PortReader reader;
     private final ScheduledExecutorService loop;
     private final Consumer<Outcome.Completed> unawaited;
     private final boolean spansPartitions;
+    private final List<StampPlace> stampPlaces;
     private final Map<Numbered, Request> awaited = new ConcurrentHashMap<>();
     private final Map<Integer, PortWriter> byPartition = new ConcurrentHashMap<>();
     private volatile @Nullable TidelockException failure;
@@ -51,6 +58,11 @@ public final class Caller implements AutoCloseable {
         this.loop = loop;
         this.unawaited = unawaited;
         this.spansPartitions = writer.partitionIndexes().size() > 1;
+        String field = writer.partitions.field();
+        String key = field.isEmpty() ? "value" : "value." + field;
+        this.stampPlaces = Stream.of("job.", "")
+                .map(place -> new StampPlace(KeyPath.of(place + "seq"), spansPartitions ? KeyPath.of(place + key) : null))
+                .toList();
     }
 
     void start() {
@@ -168,15 +180,18 @@ public final class Caller implements AutoCloseable {
         awaited.values().forEach(request -> request.fail(error));
     }
 
-    /** 0 if it names no request. */
-    private static long seqOf(Payload reply) {
+    /** The partition at which a reply comes says nothing, since a service may have put it there. */
+    private Numbered requestOf(Payload reply) {
         byte[] json = reply.toByteArray();
-        for (KeyPath path : SEQ) {
-            if (path.key(json) instanceof Double seq) {
-                return seq % 1 == 0 ? seq.longValue() : 0;
+        for (StampPlace place : stampPlaces) {
+            if (place.seq.key(json) instanceof Double seq) {
+                long hash = place.key == null ? 0 : place.key.hash(json);
+                return seq % 1 != 0 || hash == KeyPath.NO_KEY
+                        ? NO_REQUEST
+                        : new Numbered(KeyHash.partition(hash, writer.partitions.count()), seq.longValue());
             }
         }
-        return 0;
+        return NO_REQUEST;
     }
 
     private final class Replies implements Callback {
@@ -185,8 +200,7 @@ public final class Caller implements AutoCloseable {
             if (!(outcome instanceof Outcome.Completed taken)) {
                 return;
             }
-            Request request =
-                    awaited.remove(new Numbered(spansPartitions ? taken.partition() : 0, seqOf(taken.item())));
+            Request request = awaited.remove(requestOf(taken.item()));
             if (request == null) {
                 unawaited.accept(taken);
             } else {
@@ -207,7 +221,7 @@ public final class Caller implements AutoCloseable {
         final Listener listener;
 
         /** Its seq stays 0 if the caller was closed while it waited for room. */
-        volatile Numbered number = new Numbered(0, 0);
+        volatile Numbered number = NO_REQUEST;
 
         private volatile @Nullable Future<?> timer;
 

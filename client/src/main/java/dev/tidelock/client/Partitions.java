@@ -39,6 +39,11 @@ final class Partitions {
         return routing != null;
     }
 
+    /** The dotted path that picks a put's partition, or the empty string. */
+    String field() {
+        return routing == null ? "" : routing.field();
+    }
+
     int count() {
         return routing == null ? 1 : routing.count();
     }
