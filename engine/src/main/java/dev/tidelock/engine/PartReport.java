@@ -105,6 +105,7 @@ public record PartReport(
             long failedJobs,
             long expiredLeases,
             long lateGroups,
+            long unclaimedItems,
             @Nullable Log log) {}
 
     /**

@@ -230,6 +230,7 @@ public final class KeyedBuffer extends Region {
                 table.failedJobs,
                 table.expiredLeases,
                 table.lateGroups,
+                table.unclaimedItems,
                 kind.reportLog());
     }
 

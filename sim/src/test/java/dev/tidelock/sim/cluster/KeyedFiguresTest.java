@@ -60,7 +60,7 @@ class KeyedFiguresTest {
         assertThat(holder(cluster).delay()).isNull();
         cluster.run(5000);
 
-        assertThat(holder(cluster).keyed()).isEqualTo(new PartReport.Keyed(true, 1, 1, 0, null));
+        assertThat(holder(cluster).keyed()).isEqualTo(new PartReport.Keyed(true, 1, 1, 0, 0, null));
         assertThat(holder(cluster).delay()).as("nobody reads failed").isNotNull();
     }
 

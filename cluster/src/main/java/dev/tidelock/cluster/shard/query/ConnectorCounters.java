@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * totals never fall.
  */
 final class ConnectorCounters {
-    /** @param keyed whether the connector has a keyed buffer here, so that the last three apply */
+    /** @param keyed whether the connector has a keyed buffer here, so that the last four apply */
     record Counts(
-            long steps, long puts, long takes, boolean keyed, long failedJobs, long expiredLeases, long lateGroups) {
-        private static final Counts NONE = new Counts(0, 0, 0, false, 0, 0, 0);
+            long steps, long puts, long takes, boolean keyed, long failedJobs, long expiredLeases, long lateGroups, long unclaimedItems) {
+        private static final Counts NONE = new Counts(0, 0, 0, false, 0, 0, 0, 0);
 
         private static Counts of(PartReport part) {
             List<PartReport.Keyed> keyed = part.ends().stream()
@@ -32,7 +32,8 @@ final class ConnectorCounters {
                     !keyed.isEmpty(),
                     keyed.stream().mapToLong(PartReport.Keyed::failedJobs).sum(),
                     keyed.stream().mapToLong(PartReport.Keyed::expiredLeases).sum(),
-                    keyed.stream().mapToLong(PartReport.Keyed::lateGroups).sum());
+                    keyed.stream().mapToLong(PartReport.Keyed::lateGroups).sum(),
+keyed.stream().mapToLong(PartReport.Keyed::unclaimedItems).sum());
         }
 
         private static long flowed(PartReport part, End.Kind kind) {
@@ -54,7 +55,8 @@ final class ConnectorCounters {
                     keyed || other.keyed,
                     combine.applyAsLong(failedJobs, other.failedJobs),
                     combine.applyAsLong(expiredLeases, other.expiredLeases),
-                    combine.applyAsLong(lateGroups, other.lateGroups));
+                    combine.applyAsLong(lateGroups, other.lateGroups),
+combine.applyAsLong(unclaimedItems, other.unclaimedItems));
         }
 
         private Counts since(Counts earlier) {
