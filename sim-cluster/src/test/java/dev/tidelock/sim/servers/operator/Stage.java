@@ -27,8 +27,7 @@ final class Stage {
     /** None, or the one connector that has partitions. */
     final List<Family> families = new ArrayList<>();
 
-    /** None, or the one connector that has a log. */
-    final List<Topic> topics = new ArrayList<>();
+    final List<Resident> residents = new ArrayList<>();
 
     final List<SavedBackup> backups = new ArrayList<>();
 

@@ -44,6 +44,7 @@ public final class Story {
     public static void prepare() {
         Shape.prepare();
         Topic.prepare();
+        PostOffice.prepare();
     }
 
     /** From a thread of the run. */
@@ -54,9 +55,12 @@ public final class Story {
         Disaster disaster =
                 world.mix.faulty && world.chance(0.35) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
         if (disaster == null && world.mix.hasTopic) {
-            stage.topics.add(new Topic(stage));
-            stage.topics.forEach(Topic::begin);
+            stage.residents.add(new Topic(stage));
         }
+        if (disaster == null && world.mix.hasMailbox) {
+            stage.residents.add(new PostOffice(stage));
+        }
+        stage.residents.forEach(Resident::begin);
         storm(stage, disaster);
         var _ = new Healing(stage).run();
         if (disaster != null && world.chance(0.3)) {
@@ -80,7 +84,7 @@ public final class Story {
             var _ = new Healing(stage).run();
         }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
-        stage.topics.forEach(topic -> verdicts.add(topic.audit()));
+        stage.residents.forEach(resident -> verdicts.add(resident.audit()));
         stage.families.forEach(family -> verdicts.addAll(new FamilyAudit(stage, family).afterStorm()));
         if (disaster == null && world.mix.bulky) {
             stage.backups.clear();
@@ -139,9 +143,9 @@ public final class Story {
             });
         }
         stage.families.forEach(family -> startOn(stage, family));
-        for (Topic topic : stage.topics) {
-            topic.startClients();
-            whileStormy(stage, 2 * world.mix.commandEveryMillis, topic::operate);
+        for (Resident resident : stage.residents) {
+            resident.startClients();
+            whileStormy(stage, 2 * world.mix.commandEveryMillis, resident::operate);
         }
         startFaults(stage);
         long stormNanos = world.mix.stormMillis * MILLISECOND;
@@ -241,7 +245,7 @@ public final class Story {
 
     /** Undeploys and forgets everything, after which the servers must hold nothing. */
     private void empty(Stage stage) {
-        stage.topics.forEach(Topic::undeploy);
+        stage.residents.forEach(Resident::undeploy);
         stage.tenants.forEach(tenant -> {
             var answer = tenant.undeploy(true, true);
             require(
@@ -298,7 +302,7 @@ public final class Story {
         for (int i = 0; i < originals.size(); i++) {
             auditRestored(stage, stage.tenants.get(i), originals.get(i), backup, fresh);
         }
-        stage.topics.forEach(topic -> topic.auditRestored(backup.cut));
+        stage.residents.forEach(resident -> resident.auditRestored(backup.cut));
         divided.forEach(original -> new FamilyAudit(stage, stage.families.getFirst()).afterRestore(original, backup));
     }
 

@@ -54,25 +54,18 @@ import org.jspecify.annotations.Nullable;
  * A connector with a log, a writer and subscribers, which an operator changes and moves. One subscriber takes everything, and the others
  * seek. It is never undeployed during a storm, so its offsets must go on through all of it.
  */
-final class Topic {
+final class Topic extends Resident {
     static final String NAME = "topic";
 
     private static final String STEADY = "steady";
-    private static final String PADDING = "x".repeat(40_000);
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration SILENCE = Duration.ofSeconds(2);
-    private static final int MOST_TRIES = 2000;
     private static final List<String> FILTERS = List.of("", "", "value.n % 2 == 0", "6 / (value.n % 5) > 2");
 
     /** {@code verify} judges by the first, which is the most lenient. */
     private static final List<Connector> SHAPES =
             List.of(shape("200ms", 1000), shape("200ms", 6), shape("2s", 1000), shape("1h", 1000));
 
-    private final Stage stage;
-    private final World world;
     private final List<Call> calls = new ArrayList<>();
     private final List<SubscriberNote> notes = new ArrayList<>();
-    private final List<CompletableFuture<Boolean>> working = new ArrayList<>();
     private final List<User> subscribers = new ArrayList<>();
 
     /** What the subscriber that never seeks has got, which is by offset. */
@@ -81,8 +74,7 @@ final class Topic {
     private final User writer = new User("in", "writer");
 
     Topic(Stage stage) {
-        this.stage = stage;
-        world = stage.world;
+        super(stage, NAME, "log", SHAPES);
     }
 
     /** Compiles on real threads, which no run may wait for. */
@@ -99,7 +91,7 @@ final class Topic {
                 Map.of());
     }
 
-    /** In a healthy cluster, before the storm. */
+    @Override
     void begin() {
         deploy(SHAPES.getFirst()).require("deploy");
         for (String name : List.of(STEADY, "seeker-1", "seeker-2")) {
@@ -108,6 +100,7 @@ final class Topic {
         }
     }
 
+    @Override
     void startClients() {
         whileStormy(world.mix.bulky ? 40 : 150, () -> writer.put(Duration.ofNanos(world.span(1500))));
         for (User subscriber : subscribers) {
@@ -120,53 +113,10 @@ final class Topic {
         }
     }
 
-    private void whileStormy(long restMillis, Runnable work) {
-        var ended = new CompletableFuture<Boolean>();
-        working.add(ended);
-        world.outside.start(NAME, () -> {
-            for (; world.stormy; world.rest(restMillis)) {
-                work.run();
-            }
-            ended.complete(true);
-        });
-    }
-
-    /** One command of an operator's. */
-    void operate() {
-        if (world.chance(0.6)) {
-            deploy(world.pick(SHAPES))
-                    .reply()
-                    .filter(Deploy.Reply::changed)
-                    .ifPresent(_ -> world.note("log is changed", ""));
-        } else {
-            String server = stage.cluster.any().id;
-            stage.desk.ask("move " + NAME, admin -> admin.move(new Move(NAME, server, false)));
-        }
-    }
-
-    private Answer<Deploy.Reply> deploy(Connector shape) {
-        List<PlacementRule> rules = world.chance(0.5)
-                ? List.of()
-                : Stream.of("in", "out")
-                        .map(node -> new PlacementRule(node, world.pick(Cluster.SITES), null, false))
-                        .toList();
-        var request = new Deploy(
-                NAME,
-                shape,
-                world.stormy ? rules : List.of(),
-                Settings.DEFAULT,
-                false,
-                true,
-                List.of(),
-                List.of(),
-                true);
-        return stage.desk.ask("deploy " + NAME + " " + shape.channels() + rules, admin -> admin.deploy(request));
-    }
-
     /** In a cluster that has healed, every subscriber takes all that is left. Returns what {@code verify} makes of it all. */
+    @Override
     BooleanSupplier audit() {
-        working.forEach(
-                ended -> require(Waiting.done(ended, PATIENCE), "an operation at a log never gets its outcome"));
+        awaitClients();
         subscribers.forEach(User::drain);
         deploy(SHAPES.getLast()).require("deploy");
         require(writer.put(PATIENCE).outcome() == Outcome.COMPLETED, "a log that is not full takes no put");
@@ -185,6 +135,7 @@ final class Topic {
     }
 
     /** The log and the steady subscriber's cursor must be as they were at one instant of the backup's cut. */
+    @Override
     void auditRestored(Span cut) {
         var steady = new User("out", STEADY);
         steady.resume(Open.newBuilder());
@@ -224,46 +175,24 @@ final class Topic {
         world.note("log is restored", end);
     }
 
-    void undeploy() {
-        var answer = stage.desk.ask("undeploy " + NAME, admin -> admin.undeploy(new Undeploy(NAME, true, true)));
-        require(answer.reply().isPresent() || answer.isNotFound(), "undeploy fails in a healthy cluster: " + answer);
-    }
-
-    /** A client with one request at a time, which it repeats at any server until it has the outcome. */
-    private final class User {
-        private final String port;
-        private final String name;
-        private long seq = 1;
-
-        /** Whether a try of the last seek has had no answer. */
-        private boolean mayHaveSought;
-
-        private long generation = Opening.FIRST_GENERATION;
-
+    private final class User extends SteadyClient {
         User(String port, String name) {
-            this.port = NAME + "/" + port;
-            this.name = name;
+            super(Topic.this.stage, NAME + "/" + port, name);
         }
 
         @CanIgnoreReturnValue
         Call put(Duration timeout) {
-            String item = "{\"n\":%d,\"pad\":\"%s\"}".formatted(stage.nextNumber(), world.mix.bulky ? PADDING : "");
-            var puts = Puts.newBuilder().setFirstSeq(seq).addValues(ByteString.copyFromUtf8(item));
-            return settle(request().addPuts(puts).build(), Value.json(item), timeout);
+            return put("{\"n\":%d,\"pad\":\"%s\"}".formatted(stage.nextNumber(), padding()), timeout);
         }
 
-        @CanIgnoreReturnValue
-        Call take(Duration timeout) {
-            Call take = settle(
-                    request()
-                            .addTakes(Takes.newBuilder().setFirstSeq(seq).setCount(1))
-                            .build(),
-                    null,
-                    timeout);
-            if (name.equals(STEADY) && take.outcome() == Outcome.COMPLETED) {
-                steadyTakes.add(take);
+        @Override
+        void onOutcome(Call call, @Nullable String refusal) {
+            calls.add(call);
+            if (refusal != null && !refusal.equals("timeout")) {
+                notes.add(new SubscriberNote.Refusal(port, name, call.seq(), refusal));
+            } else if (refusal == null && name.equals(STEADY)) {
+                steadyTakes.add(call);
             }
-            return take;
         }
 
         void drain() {
@@ -291,87 +220,6 @@ final class Topic {
             if (offset >= 0 || mayHaveSought) {
                 notes.add(new SubscriberNote.Seek(port, name, seq, to, where, offset, sentNanos, world.clock.nanos()));
             }
-        }
-
-        /** Returns the offset of a seek. After one that is refused it resumes plainly, which keeps out any late try. */
-        @CanIgnoreReturnValue
-        long resume(Open.Builder open) {
-            mayHaveSought = false;
-            for (int tries = 0; tries < MOST_TRIES; tries++, world.rest(300)) {
-                open.setPort(port)
-                        .setClient(name)
-                        .setProtocol(1)
-                        .setResume(true)
-                        .setGeneration(stage.nextNumber() + 1);
-                CompletableFuture<Response> answer =
-                        Client.send(stage, Request.newBuilder().setOpen(open).build(), SILENCE);
-                if (Waiting.done(answer, SILENCE.multipliedBy(2)) && answer.state() == Future.State.SUCCESS) {
-                    Opened opened = answer.resultNow().getOpened();
-                    generation = opened.getGeneration();
-                    seq = opened.getNextSeq();
-                    return opened.hasOffset() ? opened.getOffset() : SubscriberNote.Seek.UNKNOWN;
-                } else if (failure(answer) == Failure.GONE) {
-                    open.clearSeek();
-                } else {
-                    mayHaveSought |= open.hasSeek();
-                }
-            }
-            throw new AssertionError("a resume at a log is never answered");
-        }
-
-        private Request.Builder request() {
-            return Request.newBuilder()
-                    .setOpen(Open.newBuilder()
-                            .setPort(port)
-                            .setClient(name)
-                            .setProtocol(1)
-                            .setGeneration(generation))
-                    .setDone(seq - 1);
-        }
-
-        private Call settle(Request request, @Nullable Value item, Duration timeout) {
-            long sentNanos = world.clock.nanos();
-            for (int tries = 0; tries < MOST_TRIES; tries++, world.rest(300)) {
-                CompletableFuture<Response> answer = Client.send(stage, request, timeout);
-                if (!Waiting.done(answer, timeout.plus(SILENCE)) || answer.state() != Future.State.SUCCESS) {
-                    require(failure(answer) != Failure.GONE, "a request at a log is told that it is gone");
-                } else if (answer.resultNow().getCompletedCount() > 0
-                        || answer.resultNow().getNotCompleted(0).hasRefused()) {
-                    return record(answer.resultNow(), item, sentNanos);
-                }
-            }
-            throw new AssertionError("an operation at a log never gets its outcome");
-        }
-
-        private Call record(Response response, @Nullable Value item, long sentNanos) {
-            Completed completed = response.getCompletedCount() == 0 ? null : response.getCompleted(0);
-            if (completed == null && !response.getNotCompleted(0).getRefused().equals("timeout")) {
-                notes.add(new SubscriberNote.Refusal(
-                        port, name, seq, response.getNotCompleted(0).getRefused()));
-            }
-            calls.add(new Call(
-                    item == null ? Operation.TAKE : Operation.PUT,
-                    port,
-                    name,
-                    seq++,
-                    item == null && completed != null ? new Value(completed.getValues(0), false) : item,
-                    sentNanos,
-                    world.clock.nanos(),
-                    completed == null ? Outcome.REFUSED : Outcome.COMPLETED,
-                    completed == null ? null : Long.toHexString(completed.getSteps(0))));
-            return calls.getLast();
-        }
-
-        /** Any that a client should not get fails the run. */
-        private Failure failure(CompletableFuture<Response> answer) {
-            Throwable thrown = answer.state() == Future.State.FAILED ? answer.exceptionNow() : null;
-            Failure failure = thrown == null || thrown instanceof ClusterException
-                    ? Failure.UNAVAILABLE
-                    : ApiException.from(thrown).failure();
-            require(
-                    Set.of(Failure.UNAVAILABLE, Failure.TOO_MANY, Failure.GONE).contains(failure),
-                    name + " gets a wrong answer from a log: " + thrown);
-            return failure;
         }
     }
 }

@@ -36,6 +36,9 @@ public final class Mix {
     /** Whether a connector with a log runs beside the others, in a run without a disaster. */
     public final boolean hasTopic;
 
+    /** Likewise, one with a stamp and a mailbox. */
+    public final boolean hasMailbox;
+
     /** How often a message or a thread is held up for long. */
     final double lateness;
 
@@ -66,6 +69,7 @@ public final class Mix {
                 Duration.ofSeconds(dice.pick(List.of(4, 60))),
                 Duration.ofMillis(dice.pick(List.of(500, 3000))),
                 new ReplicationOptions(bulky ? 1 << 20 : dice.pick(List.of(16 << 10, 128 << 10, 1 << 20))));
+        hasMailbox = !beginsAtEarlierLevel && (bulky || dice.chance(0.25));
     }
 
     @Override
