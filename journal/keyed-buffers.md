@@ -14,7 +14,7 @@ so moves, changes and backups carry all three alike.
 |---|---|---|
 | `delay` | The items, and a mark for each 5 ms of them | Nothing |
 | `join` | Groups that wait at `out` or `late`, and the items of older open ones | Each open group |
-| `jobs` | Waiting jobs, which stay in their inlet | Each job that has been offered, and the key of each that was looked past, up to 32,768 |
+| `jobs` | Waiting jobs, in their inlet or in [their key's queue](queues-by-key.md) | Each job that has been offered, and the next of its key |
 
 - **Never early.** The clock goes on from its last logged value, at the pace of the leader's monotonic clock. It is logged every 250 ms
   while anything is pending, so a failover makes things late by the outage and that much.
@@ -143,7 +143,7 @@ Each parts regions and is as durable as a `fifo`. It is named after its first in
 |---|---|
 | A time; inputs of a `join` | 3,650 days; 256 |
 | An item at a `join` or `jobs` | 16 MiB, divided by its inputs |
-| Jobs that `work` looks past because their keys are busy | 32,768 |
+| Jobs that `work` looks past because their keys are busy | 32,768 before level 3, and then any number |
 | A job's errors | 1,000, or 1 MiB. Past that, the latest replaces the one before. |
 | Open groups, and jobs that have been offered or looked past | A fourteenth of the heap, at about 250 bytes a group and 450 a job: a million groups on 4 GiB. Their items go to disk. A job with a key counts until it has been taken. Past that, no group is opened and no job begun. |
 
