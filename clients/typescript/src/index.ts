@@ -1,5 +1,6 @@
 /// <reference lib="esnext.disposable" preserve="true" />
 
+export { type Caller, type CallerOptions, NoReplyError } from "./caller.js";
 export { type Code, TidelockError } from "./errors.js";
 export { type Job, RetryLater } from "./lease.js";
 export type { ClusterOptions, SessionOptions } from "./options.js";

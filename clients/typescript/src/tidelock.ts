@@ -1,3 +1,4 @@
+import { Caller, type CallerOptions } from "./caller.js";
 import { Connection } from "./connection.js";
 import { type ClusterOptions, ClusterSettings, type SessionOptions, SessionSettings } from "./options.js";
 import { Reader, Writer } from "./ports.js";
@@ -27,6 +28,18 @@ export class Tidelock {
   /** Opens CONNECTOR/PORT for takes. Without a `client`, a crash strands the items that it had not handled. */
   async reader(port: string, options: SessionOptions = {}): Promise<Reader> {
     return new Reader(await this.#connection.open(port, new SessionSettings(options), false));
+  }
+
+  /** Opens a port behind a `stamp` and the `out` of a `mailbox`. Opening the name ends its earlier caller. */
+  async caller(ask: string, reply: string, client: string, options: CallerOptions = {}): Promise<Caller> {
+    const writer = await this.writer(ask, { client });
+    try {
+      const partitions = writer.partitionCount > 1 ? writer.partitionIndexes : undefined;
+      return new Caller(writer, await this.reader(reply, { client, partitions }), options);
+    } catch (error) {
+      await writer.close();
+      throw error;
+    }
   }
 
   /** Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name. */

@@ -1,6 +1,7 @@
 """Put and take at the ports of a Tidelock cluster. These calls block; `tidelock.aio` has the same for asyncio."""
 
-from tidelock._blocking import Reader, Tidelock, Worker, Writer, connect
+from tidelock._blocking import Caller, Reader, Tidelock, Worker, Writer, connect
+from tidelock._caller import NoReplyError
 from tidelock._errors import Code, TidelockError
 from tidelock._lease import Job, RetryLater
 from tidelock._threads import Pending
@@ -8,9 +9,11 @@ from tidelock._values import MAX_VALUE_BYTES, Completed, Outcome, Payload, Refus
 
 __all__ = [
     "MAX_VALUE_BYTES",
+    "Caller",
     "Code",
     "Completed",
     "Job",
+    "NoReplyError",
     "Outcome",
     "Payload",
     "Pending",

@@ -8,6 +8,8 @@ from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar, cast
 
+from tidelock import aio
+from tidelock._caller import Unawaited
 from tidelock._errands import ERRANDS, Batch
 from tidelock._errors import TidelockError
 from tidelock._handlers import HandlerThreads
@@ -203,6 +205,28 @@ def _release(takes: list[tuple[Session, int]]) -> None:
         session.release(map(itemgetter(1), own))
 
 
+class Caller:
+    """Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name."""
+
+    def __init__(self, caller: aio.Caller) -> None:
+        self.client = caller.client
+        self._caller = caller
+
+    def call(self, value: object, timeout: float | None = None) -> Payload:
+        """Returns the reply to this very call, or raises `NoReplyError`. Any number of threads may call at once."""
+        return ERRANDS.run(self._caller.call(to_payload(value), timeout))
+
+    def close(self) -> None:
+        """Calls that still wait fail as CLOSED. Their replies stay in the mailbox, for the name's next caller."""
+        ERRANDS.close(self._caller.close())
+
+    def __enter__(self) -> "Caller":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
 class Worker:
     """Runs a handler on the jobs of a `jobs` buffer, until it is closed."""
 
@@ -262,6 +286,14 @@ class Tidelock:
     ) -> Reader:
         """Opens CONNECTOR/PORT for takes, like `writer`. A named reader first gets its unacknowledged items again."""
         return self._open(Reader, port, SessionOptions(client, starting_at, window, keep_outcomes, partitions))
+
+    def caller(self, ask: str, reply: str, client: str, *, unawaited: Unawaited | None = None) -> Caller:
+        """Opens a port behind a `stamp` and the `out` of a `mailbox`. Opening the name ends its earlier caller.
+
+        `unawaited` gets the replies to an earlier process of this name, and to calls whose time was up. Without it they
+        are dropped. It runs on the network thread, so it must return at once.
+        """
+        return Caller(ERRANDS.run(aio.Tidelock(self._connection).caller(ask, reply, client, unawaited=unawaited)))
 
     def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name.

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
+from tidelock._caller import Caller, Unawaited
 from tidelock._errors import Code, TidelockError
 from tidelock._lease import Job, Lease
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
@@ -19,7 +20,7 @@ from tidelock._values import Completed, Outcome, Payload, Refused, Unknown, to_p
 from tidelock._window import Call, Promise
 from tidelock._workers import RunningWorker, Workers, check_arguments
 
-__all__ = ["Reader", "Tidelock", "Worker", "Writer", "connect"]
+__all__ = ["Caller", "Reader", "Tidelock", "Worker", "Writer", "connect"]
 
 _Self = TypeVar("_Self", bound="_Awaiting")
 # A caller that always finds room would never let its loop run, where its outcomes would pile up.
@@ -229,6 +230,16 @@ class Tidelock:
         """See `tidelock.Tidelock.reader`."""
         options = SessionOptions(client, starting_at, window, keep_outcomes, partitions)
         return Reader(await self._open(port, options, puts=False), asyncio.Future)
+
+    async def caller(self, ask: str, reply: str, client: str, *, unawaited: Unawaited | None = None) -> Caller:
+        """See `tidelock.Tidelock.caller`. `unawaited` runs on this loop."""
+        writer = await self.writer(ask, client)
+        try:
+            partitions = writer.partition_indexes if writer.partition_count > 1 else None
+            return Caller(writer, await self.reader(reply, client, partitions=partitions), unawaited)
+        except BaseException:
+            await writer.close()
+            raise
 
     async def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """See `tidelock.Tidelock.worker`. Handlers run on this loop. Leases are renewed even while one blocks it."""

@@ -61,7 +61,8 @@ public final class Caller implements AutoCloseable {
         String field = writer.partitions.field();
         String key = field.isEmpty() ? "value" : "value." + field;
         this.stampPlaces = Stream.of("job.", "")
-                .map(place -> new StampPlace(KeyPath.of(place + "seq"), spansPartitions ? KeyPath.of(place + key) : null))
+                .map(place ->
+                        new StampPlace(KeyPath.of(place + "seq"), spansPartitions ? KeyPath.of(place + key) : null))
                 .toList();
     }
 

@@ -18,7 +18,14 @@ import java.util.stream.Stream;
 final class ConnectorCounters {
     /** @param keyed whether the connector has a keyed buffer here, so that the last four apply */
     record Counts(
-            long steps, long puts, long takes, boolean keyed, long failedJobs, long expiredLeases, long lateGroups, long unclaimedItems) {
+            long steps,
+            long puts,
+            long takes,
+            boolean keyed,
+            long failedJobs,
+            long expiredLeases,
+            long lateGroups,
+            long unclaimedItems) {
         private static final Counts NONE = new Counts(0, 0, 0, false, 0, 0, 0, 0);
 
         private static Counts of(PartReport part) {
@@ -33,7 +40,7 @@ final class ConnectorCounters {
                     keyed.stream().mapToLong(PartReport.Keyed::failedJobs).sum(),
                     keyed.stream().mapToLong(PartReport.Keyed::expiredLeases).sum(),
                     keyed.stream().mapToLong(PartReport.Keyed::lateGroups).sum(),
-keyed.stream().mapToLong(PartReport.Keyed::unclaimedItems).sum());
+                    keyed.stream().mapToLong(PartReport.Keyed::unclaimedItems).sum());
         }
 
         private static long flowed(PartReport part, End.Kind kind) {
@@ -56,7 +63,7 @@ keyed.stream().mapToLong(PartReport.Keyed::unclaimedItems).sum());
                     combine.applyAsLong(failedJobs, other.failedJobs),
                     combine.applyAsLong(expiredLeases, other.expiredLeases),
                     combine.applyAsLong(lateGroups, other.lateGroups),
-combine.applyAsLong(unclaimedItems, other.unclaimedItems));
+                    combine.applyAsLong(unclaimedItems, other.unclaimedItems));
         }
 
         private Counts since(Counts earlier) {

@@ -192,7 +192,8 @@ public final class Gauges {
                             counts.expiredLeases()));
             all.add(new Reading(
                     "late_groups", "Groups that a join gave up on here", true, labels, (double) counts.lateGroups()));
-all.add(new Reading("unclaimed_items", "Items that a mailbox gave up on here", true, labels, (double) counts.unclaimedItems()));
+            all.add(new Reading("unclaimed_items", "Items that a mailbox gave up on here", true, labels, (double)
+                    counts.unclaimedItems()));
         }
     }
 

@@ -3,53 +3,19 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.servers.world.World.require;
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
-import dev.tidelock.automaton.cel.Expressions;
-import dev.tidelock.client.proto.Completed;
-import dev.tidelock.client.proto.Open;
-import dev.tidelock.client.proto.Opened;
-import dev.tidelock.client.proto.Puts;
-import dev.tidelock.client.proto.Request;
-import dev.tidelock.client.proto.Response;
-import dev.tidelock.client.proto.Seek;
-import dev.tidelock.client.proto.Takes;
-import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.api.Deploy;
-import dev.tidelock.cluster.api.Move;
-import dev.tidelock.cluster.api.Undeploy;
-import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.engine.Opening;
-import dev.tidelock.model.Connector;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.Json;
-import java.util.Comparator;
-import java.util.HashMap;
-import dev.tidelock.model.Operation;
-import dev.tidelock.model.PlacementRule;
-import dev.tidelock.model.Settings;
-import dev.tidelock.model.TimesOfDay;
-import dev.tidelock.model.Value;
-import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.api.Failure;
 import dev.tidelock.sim.servers.judge.Span;
-import dev.tidelock.sim.servers.world.Cluster;
-import dev.tidelock.sim.servers.world.World;
 import dev.tidelock.treo.Treo;
 import dev.tidelock.verify.Call;
-import dev.tidelock.verify.Findings;
-import dev.tidelock.verify.HistoryChecker;
-import dev.tidelock.verify.LogEntry;
 import dev.tidelock.verify.Outcome;
-import dev.tidelock.verify.SubscriberNote;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +65,9 @@ final class PostOffice extends Resident {
     @Override
     void startClients() {
         for (User writer : writers) {
-            whileStormy(world.mix.bulky ? 80 : 300, () -> writer.send(world.pick(READERS), Duration.ofNanos(world.span(1500))));
+            whileStormy(
+                    world.mix.bulky ? 80 : 300,
+                    () -> writer.send(world.pick(READERS), Duration.ofNanos(world.span(1500))));
         }
         for (User taker : takers().subList(1, takers().size())) {
             whileStormy(world.pick(List.of(50, 1500, 5000)), () -> taker.take(Duration.ofNanos(world.span(1500))));
@@ -147,16 +115,22 @@ final class PostOffice extends Resident {
             Map<String, Long> lastByWriter = new HashMap<>();
             for (Call take : taker.completed) {
                 JsonNode stamp = tree(take);
-                var letter = new Letter(stamp.path("client").asText(), stamp.path("seq").asLong());
+                var letter = new Letter(
+                        stamp.path("client").asText(), stamp.path("seq").asLong());
                 String what = taker.name + " gets " + letter;
                 require(stamp.path("value").equals(sent.remove(letter)), what + ", which was not put so, or has left");
                 if (!taker.name.equals(CLERK)) {
                     require(stamp.at("/value/to").asText().equals(taker.name), what + ", which is another's");
-                    require(lastByWriter.merge(letter.writer, letter.seq, Math::max) == letter.seq, what + " out of order");
+                    require(
+                            lastByWriter.merge(letter.writer, letter.seq, Math::max) == letter.seq,
+                            what + " out of order");
                 }
             }
         }
-        require(sent.isEmpty(), "a mailbox has lost " + sent.keySet().stream().map(Letter::toString).sorted().toList());
+        require(
+                sent.isEmpty(),
+                "a mailbox has lost "
+                        + sent.keySet().stream().map(Letter::toString).sorted().toList());
         if (!clerk.completed.isEmpty()) {
             world.note("item is unclaimed", clerk.completed.size());
         }

@@ -1,54 +1,23 @@
 package dev.tidelock.sim.servers.operator;
 
 import static dev.tidelock.sim.servers.world.World.require;
-import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
-import dev.tidelock.automaton.cel.Expressions;
-import dev.tidelock.client.proto.Completed;
-import dev.tidelock.client.proto.Open;
-import dev.tidelock.client.proto.Opened;
-import dev.tidelock.client.proto.Puts;
-import dev.tidelock.client.proto.Request;
-import dev.tidelock.client.proto.Response;
-import dev.tidelock.client.proto.Seek;
-import dev.tidelock.client.proto.Takes;
-import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Connector;
-import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Settings;
-import dev.tidelock.model.TimesOfDay;
-import dev.tidelock.model.Value;
-import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.api.Failure;
 import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.World;
-import dev.tidelock.treo.Treo;
-import dev.tidelock.verify.Call;
-import dev.tidelock.verify.Findings;
-import dev.tidelock.verify.HistoryChecker;
-import dev.tidelock.verify.LogEntry;
-import dev.tidelock.verify.Outcome;
-import dev.tidelock.verify.SubscriberNote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A connector with clients of its own, which an operator changes and moves. It is never undeployed during a storm, nor meets a disaster. */
 abstract class Resident {
@@ -132,7 +101,8 @@ abstract class Resident {
     }
 
     void awaitClients() {
-        working.forEach(ended -> require(Waiting.done(ended, PATIENCE), "an operation at " + name + " never gets its outcome"));
+        working.forEach(
+                ended -> require(Waiting.done(ended, PATIENCE), "an operation at " + name + " never gets its outcome"));
     }
 
     String padding() {

@@ -1,0 +1,166 @@
+"""Matches replies with calls. All of it runs on one event loop."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TYPE_CHECKING, cast
+
+from tidelock._errors import Code, TidelockError, in_doubt
+from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
+
+if TYPE_CHECKING:
+    from tidelock.aio import Reader, Writer
+
+Unawaited = Callable[[Completed], object]
+# A partition and a seq.
+_Number = tuple[int, int]
+_NO_REQUEST = 0, 0
+
+
+class NoReplyError(Exception):
+    """A call was refused, or its time is up.
+
+    Unless `refused` is set, the request may yet be carried out, and a new call would be a second. A late reply has its
+    `seq`.
+    """
+
+    def __init__(self, message: str, seq: int, refused: bool) -> None:
+        super().__init__(message, seq, refused)
+        self.seq = seq
+        self.refused = refused
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class Caller:
+    """Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name."""
+
+    def __init__(self, writer: "Writer", reader: "Reader", unawaited: Unawaited | None) -> None:
+        self.client = writer.client
+        self._writer = writer
+        self._reader = reader
+        self._unawaited = unawaited
+        self._spans_partitions = len(writer.partition_indexes) > 1
+        self._awaited: dict[_Number, asyncio.Future[Payload]] = {}
+        # A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody
+        # awaits is held until all calls that had begun by then know their numbers.
+        self._begun = 0
+        self._unnumbered: dict[int, None] = {}
+        self._held: dict[_Number, Completed] = {}
+        self._held_until: deque[tuple[int, _Number]] = deque()
+        self._failure: TidelockError | None = None
+        self._taking = asyncio.create_task(self._take())
+
+    async def call(self, value: object, timeout: float | None = None) -> Payload:
+        """Returns the reply to this very call. Any number may be under way. Raises `NoReplyError` in its place."""
+        if self._failure is not None:
+            raise self._failure
+        payload = to_payload(value)
+        deadline = None if timeout is None else time.monotonic() + timeout
+        turn = self._begun = self._begun + 1
+        reply: asyncio.Future[Payload] = asyncio.Future()
+        self._unnumbered[turn] = None
+        try:
+            put = await self._writer.put(payload, timeout)
+            number = self._await_reply(put, reply)
+        finally:
+            del self._unnumbered[turn]
+            self._release_held()
+        try:
+            if deadline is None or reply.done():
+                return await reply
+            return await asyncio.wait_for(reply, deadline - time.monotonic())
+        except asyncio.TimeoutError:
+            raise self._no_reply(put, "has no reply yet, and may still be carried out") from None
+        finally:
+            self._awaited.pop(number, None)
+
+    async def close(self) -> None:
+        """Calls that still wait fail as CLOSED. Their replies stay in the mailbox, for the name's next caller."""
+        try:
+            await asyncio.gather(self._writer.close(), self._reader.close())
+        finally:
+            await asyncio.wait([self._taking])
+
+    async def __aenter__(self) -> "Caller":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _await_reply(self, put: Outcome, reply: asyncio.Future[Payload]) -> _Number:
+        if isinstance(put, Refused):
+            raise self._no_reply(put, f"was refused: {put.reason}")
+        number = put.partition if self._spans_partitions else 0, put.seq
+        if (early := self._held.pop(number, None)) is not None:
+            reply.set_result(early.item)
+            self._acknowledge(early)
+        elif self._failure is not None:
+            raise self._failure
+        else:
+            self._awaited[number] = reply
+        return number
+
+    async def _take(self) -> None:
+        try:
+            async for taken in self._reader:
+                self._hear(taken)
+            self._failure = TidelockError(Code.CLOSED, "the caller was closed")
+        except TidelockError as error:
+            self._failure = in_doubt(error)
+        for reply in self._awaited.values():
+            if not reply.done():
+                reply.set_exception(self._failure)
+
+    def _hear(self, taken: Completed) -> None:
+        number = self._request_of(taken.item)
+        if (reply := self._awaited.pop(number, None)) is not None and not reply.done():
+            reply.set_result(taken.item)
+            self._acknowledge(taken)
+        elif self._unnumbered and number not in self._held:
+            self._held[number] = taken
+            self._held_until.append((self._begun, number))
+        else:
+            self._pass_on(taken)
+
+    def _release_held(self) -> None:
+        oldest = next(iter(self._unnumbered), self._begun + 1)
+        while self._held_until and self._held_until[0][0] < oldest:
+            if (taken := self._held.pop(self._held_until.popleft()[1], None)) is not None:
+                self._pass_on(taken)
+
+    def _pass_on(self, taken: Completed) -> None:
+        try:
+            if self._unawaited is not None:
+                self._unawaited(taken)
+        except Exception as error:
+            # Unacknowledged, it comes again to the name's next caller.
+            asyncio.get_running_loop().call_exception_handler({"message": "unawaited has raised", "exception": error})
+        else:
+            self._acknowledge(taken)
+
+    def _acknowledge(self, taken: Completed) -> None:
+        # A session that has ended says so to `_take`.
+        with suppress(TidelockError):
+            self._reader.acknowledge(taken)
+
+    def _request_of(self, reply: Payload) -> _Number:
+        """The partition at which a reply comes says nothing, since a service may have put it there."""
+        with suppress(TidelockError, TypeError, ValueError, RecursionError):
+            if (stamp := _stamp_in(reply.parse())) is not None and (seq := cast(float, stamp["seq"])) % 1 == 0:
+                return self._writer.partition_of(stamp.get("value")) if self._spans_partitions else 0, int(seq)
+        return _NO_REQUEST
+
+    def _no_reply(self, put: Outcome, what: str) -> NoReplyError:
+        return NoReplyError(f"call {put.seq} at {self._writer.port} {what}", put.seq, isinstance(put, Refused))
+
+
+def _stamp_in(reply: object) -> dict[str, object] | None:
+    """Its `job`, as in what leaves a `jobs`, or else the reply itself, whichever has a `seq`."""
+    for stamp in (reply.get("job"), reply) if isinstance(reply, dict) else ():
+        if isinstance(stamp, dict) and type(stamp.get("seq")) in (int, float):
+            return stamp
+    return None

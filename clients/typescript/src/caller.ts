@@ -1,0 +1,186 @@
+import { inDoubt, TidelockError } from "./errors.js";
+import type { CallOptions, Reader, Writer } from "./ports.js";
+import { type Outcome, type Payload, type Taken, toPayload } from "./values.js";
+
+/** `setTimeout` fires at once past this. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+const NO_REQUEST = "";
+
+interface Stamp {
+  seq?: unknown;
+  value?: unknown;
+}
+
+export interface CallerOptions {
+  /** Gets the replies to an earlier process of this name, and to calls whose time was up. Without it they are dropped. */
+  unawaited?: ((reply: Taken) => void) | undefined;
+}
+
+/** A call was refused, or its time is up. Unless it was `refused`, it may yet be carried out, and a new call would be a second. */
+export class NoReplyError extends Error {
+  override readonly name = "NoReplyError";
+
+  constructor(
+    message: string,
+    /** Of the request, which a late reply has too. */
+    readonly seq: number,
+    readonly refused: boolean,
+  ) {
+    super(message);
+  }
+}
+
+/** Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name. */
+export class Caller {
+  readonly client: string;
+  readonly #writer: Writer;
+  readonly #reader: Reader;
+  readonly #unawaited: CallerOptions["unawaited"];
+  readonly #spansPartitions: boolean;
+  readonly #awaited = new Map<string, (reply: Payload | TidelockError) => void>();
+  readonly #taking: Promise<void>;
+
+  // A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody awaits
+  // is held until all calls that had begun by then know their numbers.
+  #begun = 0;
+  readonly #unnumbered = new Set<number>();
+  readonly #held = new Map<string, { taken: Taken; until: number }>();
+
+  #failure: TidelockError | undefined;
+
+  /** @internal */
+  constructor(writer: Writer, reader: Reader, options: CallerOptions) {
+    this.client = writer.client;
+    this.#writer = writer;
+    this.#reader = reader;
+    this.#unawaited = options.unawaited;
+    this.#spansPartitions = writer.partitionIndexes.length > 1;
+    this.#taking = this.#take();
+  }
+
+  /** Resolves with the reply to this very call, or rejects with a `NoReplyError`. Any number may be under way. */
+  async call(value: unknown, options?: CallOptions): Promise<Payload> {
+    if (this.#failure) throw this.#failure;
+    const payload = toPayload(value);
+    const deadline = performance.now() + (options?.timeoutMs ?? Infinity);
+    const turn = ++this.#begun;
+    this.#unnumbered.add(turn);
+    try {
+      // It is not awaited here, so that the call counts as numbered meanwhile.
+      return this.#awaitReply(await this.#writer.put(payload, options), deadline);
+    } finally {
+      this.#unnumbered.delete(turn);
+      this.#releaseHeld();
+    }
+  }
+
+  /** Calls that still wait fail as CLOSED. Their replies stay in the mailbox, for the name's next caller. */
+  async close(): Promise<void> {
+    try {
+      await Promise.all([this.#writer.close(), this.#reader.close()]);
+    } finally {
+      await this.#taking;
+    }
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  #awaitReply(put: Outcome, deadline: number): Promise<Payload> {
+    if (put.outcome === "refused") throw this.#noReply(put, `was refused: ${put.reason}`);
+    const number = `${this.#spansPartitions ? put.partition : 0} ${put.seq}`;
+    const early = this.#held.get(number);
+    if (early) {
+      this.#held.delete(number);
+      this.#acknowledge(early.taken);
+      return Promise.resolve(early.taken.item);
+    }
+    if (this.#failure) throw this.#failure;
+    return new Promise((resolve, reject) => {
+      let timer: NodeJS.Timeout | undefined;
+      const watch = (): void => {
+        const leftMs = deadline - performance.now();
+        if (leftMs > 0) {
+          timer = setTimeout(watch, Math.min(leftMs, LONGEST_TIMER_MS));
+        } else {
+          this.#awaited.delete(number);
+          reject(this.#noReply(put, "has no reply yet, and may still be carried out"));
+        }
+      };
+      this.#awaited.set(number, (reply) => {
+        clearTimeout(timer);
+        if (reply instanceof TidelockError) reject(reply);
+        else resolve(reply);
+      });
+      if (deadline < Infinity) watch();
+    });
+  }
+
+  async #take(): Promise<void> {
+    let failure = new TidelockError("CLOSED", "the caller was closed");
+    try {
+      for await (const taken of this.#reader) this.#hear(taken);
+    } catch (error) {
+      failure = error instanceof TidelockError ? inDoubt(error) : new TidelockError("INTERNAL", String(error));
+    }
+    this.#failure = failure;
+    for (const settle of this.#awaited.values()) settle(failure);
+    this.#awaited.clear();
+  }
+
+  #hear(taken: Taken): void {
+    const number = this.#requestOf(taken.item);
+    const settle = this.#awaited.get(number);
+    if (settle) {
+      this.#awaited.delete(number);
+      settle(taken.item);
+      this.#acknowledge(taken);
+    } else if (this.#unnumbered.size > 0 && !this.#held.has(number)) {
+      this.#held.set(number, { taken, until: this.#begun });
+    } else {
+      this.#passOn(taken);
+    }
+  }
+
+  #releaseHeld(): void {
+    if (this.#held.size === 0) return;
+    const [oldest = Infinity] = this.#unnumbered;
+    for (const [number, { taken, until }] of this.#held) {
+      if (until >= oldest) return;
+      this.#held.delete(number);
+      this.#passOn(taken);
+    }
+  }
+
+  #passOn(taken: Taken): void {
+    try {
+      this.#unawaited?.(taken);
+      this.#acknowledge(taken);
+    } catch (error) {
+      // Unacknowledged, it comes again to the name's next caller.
+      process.emitWarning(error instanceof Error ? error : String(error));
+    }
+  }
+
+  #acknowledge(taken: Taken): void {
+    if (!this.#failure) this.#reader.acknowledge(taken);
+  }
+
+  /** The partition at which a reply comes says nothing, since a service may have put it there. */
+  #requestOf(reply: Payload): string {
+    try {
+      const whole = reply.parse() as (Stamp & { job?: Stamp | null }) | null;
+      const stamp = [whole?.job, whole].find((each) => typeof each?.seq === "number");
+      return stamp ? `${this.#spansPartitions ? this.#writer.partitionOf(stamp.value) : 0} ${stamp.seq}` : NO_REQUEST;
+    } catch {
+      // It is opaque, or lacks its request's key.
+      return NO_REQUEST;
+    }
+  }
+
+  #noReply(put: Outcome, what: string): NoReplyError {
+    return new NoReplyError(`call ${put.seq} at ${this.#writer.port} ${what}`, put.seq, put.outcome === "refused");
+  }
+}
