@@ -87,7 +87,7 @@ def case() -> Verdict:
     partitions = options(partitions=0).partitions
     problems: list[str] = []
     answered = unawaited = 0
-    with Cluster(3, "512m") as c:
+    with Cluster(3, "512m", faults=True) as c:
         c.try_deploy("c", BODY, *["--partitions", partitions] * bool(partitions), parts="import reo.expect;").check()
         start(c, [python(), c.file("worker.py", WORKER)])
         programs = {language: command(c, language, source) for language, source in CALLERS.items()}
@@ -107,12 +107,14 @@ def case() -> Verdict:
 
             await_calls()
             if life != "a":
+                until(lambda: c.call("status", {}).ok, 30)
                 c.interrupt("kill", c.leader("c@0" if partitions else "c"), 1)
                 await_calls()
             time.sleep(0.5)
             for language, caller in callers.items():
                 caller.kill()
-                problems += [f"{language}: {line}" for line in finish(caller).err.splitlines() if "WARNING" not in line]
+                errors = finish(caller).err.splitlines()
+                problems += [f"{language}: {line}" for line in errors if line and "WARNING" not in line]
                 for sent, got in (line.split() for line in outputs[language].read_text().splitlines()[:-1]):
                     answered, unawaited = answered + (sent == got), unawaited + (sent == "unawaited")
                     if sent != got and (sent != "unawaited" or got >= life):
