@@ -500,7 +500,7 @@ export class Link {
   }
 
   #endUnlessPassing(address: string, error: TidelockError): void {
-    this.#trouble.rejected(address, error.message);
+    this.#trouble.rejected(address, error.message, error.code === "TOO_MANY");
     const renewable = error.code === "UNAUTHENTICATED" && typeof this.#servers.settings.token === "function";
     if ((error.code === "NOT_FOUND" || renewable) && this.#everOpened) {
       this.#rejectedBy = address;

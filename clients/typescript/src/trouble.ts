@@ -8,15 +8,17 @@ let processWarnedAtMs = Number.NEGATIVE_INFINITY;
 /**
  * Why a link gets no answers, in words for an error.
  *
- * A search has many failures, and the latest is seldom the cause. Two outrank it: streams that keep being reset, and a
- * leader that others name but that cannot be reached. A call without a timeout never fails, so those are also emitted
- * as warnings.
+ * A search has many failures, and the latest is seldom the cause. Three outrank it: streams that keep being reset, a
+ * server without room, and a leader that others name but that cannot be reached. A call without a timeout never fails,
+ * so those are also emitted as warnings.
  */
 export class Trouble {
   readonly #port: string;
   #latest = "no server has answered";
   #leader = "";
   #leaderCause = "";
+  #full = "";
+  #fullCause = "";
   #resetAddress = "";
   #resetCause = "";
   #resets = 0;
@@ -29,6 +31,9 @@ export class Trouble {
 
   /** While no stream is open. */
   words(): string {
+    if (this.#full !== "" && (this.#leader === "" || this.#leader === this.#full)) {
+      return `${this.#full} has no room for the session: ${this.#fullCause}`;
+    }
     if (this.#leader === "" || this.#keepsBeingReset()) return this.wordsOr(this.#latest);
     return (
       `redirected to the port's leader at ${this.#leader}, which cannot be reached (${this.#leaderCause});` +
@@ -56,12 +61,15 @@ export class Trouble {
     }
   }
 
-  rejected(address: string, cause: string): void {
+  rejected(address: string, cause: string, forRoom: boolean): void {
+    this.#full = forRoom ? address : "";
+    this.#fullCause = cause;
     this.#latest = `${address}: ${cause}`;
     if (address === this.#leader) this.#leader = "";
   }
 
   broke(address: string, cause: string): void {
+    if (address === this.#full) this.#full = "";
     this.#latest = `${address}: ${cause}`;
     if (address === this.#leader) this.#leaderCause = cause;
   }
@@ -76,10 +84,11 @@ export class Trouble {
   }
 
   searchIsLong(): void {
-    if (this.#leader !== "") this.#warn();
+    if (this.#leader !== "" || this.#full !== "") this.#warn();
   }
 
   searchEnded(): void {
+    this.#full = "";
     this.#leader = "";
   }
 

@@ -399,7 +399,7 @@ class Link:
         self._end_unless_passing(stream.address, error)
 
     def _end_unless_passing(self, address: str, error: TidelockError) -> None:
-        self._trouble.rejected(address, str(error))
+        self._trouble.rejected(address, str(error), for_room=error.code is Code.TOO_MANY)
         renewable = error.code is Code.UNAUTHENTICATED and callable(self._servers.options.token)
         if (error.code is Code.NOT_FOUND or renewable) and self._ever_opened:
             self._rejected_by = address

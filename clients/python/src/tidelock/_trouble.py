@@ -1,7 +1,8 @@
 """Why a link gets no answers, in words for an error. Owned by the loop.
 
-A search has many failures, and the latest is seldom the cause. Two outrank it: streams that keep being reset, and a
-leader that others name but that cannot be reached. A call without a timeout never fails, so those are also logged.
+A search has many failures, and the latest is seldom the cause. Three outrank it: streams that keep being reset, a
+server without room, and a leader that others name but that cannot be reached. A call without a timeout never fails, so
+those are also logged.
 """
 
 import logging
@@ -23,6 +24,7 @@ class Trouble:
         self._port = port
         self._latest = "no server has answered"
         self._leader = self._leader_cause = ""
+        self._full = self._full_cause = ""
         self._reset_address = self._reset_cause = ""
         self._resets = 0
         self._reset_at = -math.inf
@@ -30,6 +32,8 @@ class Trouble:
 
     def words(self) -> str:
         """While no stream is open."""
+        if self._full and self._leader in ("", self._full):
+            return f"{self._full} has no room for the session: {self._full_cause}"
         if not self._leader or self._keeps_being_reset():
             return self.words_or(self._latest)
         return (
@@ -53,12 +57,15 @@ class Trouble:
         elif not redirect.leader:
             self._latest = "the port's shard has no leader"
 
-    def rejected(self, address: str, cause: str) -> None:
+    def rejected(self, address: str, cause: str, *, for_room: bool) -> None:
+        self._full, self._full_cause = address if for_room else "", cause
         self._latest = f"{address}: {cause}"
         if address == self._leader:
             self._leader = ""
 
     def broke(self, address: str, cause: str) -> None:
+        if address == self._full:
+            self._full = ""
         self._latest = f"{address}: {cause}"
         if address == self._leader:
             self._leader_cause = cause
@@ -71,11 +78,11 @@ class Trouble:
             self._warn()
 
     def search_is_long(self) -> None:
-        if self._leader:
+        if self._leader or self._full:
             self._warn()
 
     def search_ended(self) -> None:
-        self._leader = ""
+        self._leader = self._full = ""
 
     def operation_answered(self) -> None:
         self._resets = 0
