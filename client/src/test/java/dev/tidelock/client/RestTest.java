@@ -18,7 +18,7 @@ class RestTest extends ClientFixture {
         PortWriter closed = crowdedWriter("closed");
         PortWriter throwaway = connection.writer("queue/in");
         throwaway.put(item(0));
-        throwaway.saveDone();
+        throwaway.saveDone().join();
         PortWriter waiting = connection.writer("wire/in", "waiting");
         var unanswered = waiting.putAsync(item(9));
         until(() -> cluster.streamsAt("queue/in") == 0);
@@ -63,7 +63,7 @@ class RestTest extends ClientFixture {
     private PortWriter crowdedWriter(String name) {
         PortWriter writer = connection.writer("queue/in", name);
         writer.put(item(0));
-        writer.saveDone();
+        writer.saveDone().join();
         writer.put(item(0));
         return writer;
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FramedSessionsTest {
     private static final byte[] PREFACE = "TIDELOCK frames v1.0\r\n\r\n".getBytes(US_ASCII);
 
-    private record Frame(int type, int stream, byte[] payload) {}
+    private record Frame(int type, int stream, ByteBuffer payload) {}
 
     private final StubMember member = StubMember.start("s1");
     private final StubShard shard = member.shard;
@@ -109,7 +109,7 @@ class FramedSessionsTest {
         assertThat(shard.next()).isEqualTo("detach");
 
         send(Frames.PING, 0, new byte[0]);
-        assertThat(ByteBuffer.wrap(next(Frames.PONG).payload()).getInt()).isEqualTo(200);
+        assertThat(next(Frames.PONG).payload().getInt()).isEqualTo(200);
     }
 
     @Test
@@ -150,7 +150,7 @@ class FramedSessionsTest {
     private Frame next(int type) throws IOException {
         while (true) {
             int head = in.readInt();
-            var frame = new Frame(head >>> 24, in.readInt(), in.readNBytes(head & 0xffffff));
+            var frame = new Frame(head >>> 24, in.readInt(), ByteBuffer.wrap(in.readNBytes(head & 0xffffff)));
             if (frame.type() == type) {
                 return frame;
             }

@@ -61,7 +61,10 @@ final class ProtocolSwitch implements InternalProtocolNegotiator.ProtocolNegotia
             if (tls != null) {
                 context.pipeline().addBefore(context.name(), null, tls.newHandler(context.alloc()));
             }
-            patience = context.executor().schedule(() -> context.close(), SILENT_SECONDS, TimeUnit.SECONDS);
+            Runnable close = () -> {
+                var _ = context.close();
+            };
+            patience = context.executor().schedule(close, SILENT_SECONDS, TimeUnit.SECONDS);
         }
 
         @Override
