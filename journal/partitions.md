@@ -37,6 +37,9 @@ The decision is then one edit, after which each row goes on alone.
 
 Generations end in the new part, before it thaws, and not in the old. Ending them in the old would have shut a stream out of its own outcomes at a partition that is gone.
 
+A log that was empty let the change through, and lost its subscribers and offsets. Carrying them over would take the path of an ordinary change, which one partition can call off
+after the others have gone on. So a log that has been used refuses it.
+
 ## Where a route is checked
 
 | Option | Verdict |

@@ -99,12 +99,21 @@ def results(cluster: Cluster) -> None:
         expect("its job", cluster.take(f"j@{index}/out", "r", 1).check().value["value"], index)
 
 
+def logs(cluster: Cluster) -> None:
+    source = cluster.file("l.treo", 'import reo.log; l(in, out) { log<"1h", 9>(in, out) }')
+    for count in 2, 3:
+        expect("a log that is not in use", cluster.cli("deploy", source, "--partitions", count, "--yes").code, 0)
+    expect("a subscriber", cluster.take("l@1/out", "s", 1, timeoutMs=0).status, 409)
+    expect("a log with a subscriber", cluster.cli("deploy", source, "--partitions", 4, "--yes").code, 1)
+
+
 def case() -> Verdict:
     options()
     with Cluster() as cluster:
         routes(cluster)
         changes(cluster)
         results(cluster)
+        logs(cluster)
     return not wrong, "; ".join(wrong) or "every answer was right"
 
 

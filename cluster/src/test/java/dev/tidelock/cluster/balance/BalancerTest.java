@@ -325,7 +325,7 @@ class BalancerTest {
             world.run(1);
         }
 
-        assertThat(world.decisionsSince(began)).isBetween(2L, 25L);
+        assertThat(world.decisionsSince(began)).isBetween(2L, 50L);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.deploy;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -315,5 +317,14 @@ public final class Stocks {
             }
         }
         return found;
+    }
+
+    public static List<String> usedLogs(PartStore part) {
+        return part.keyed().stream()
+                .filter(keyed -> keyed.log != null
+                        && (!keyed.log.cursors().isEmpty()
+                                || requireNonNull(span(keyed)).next() > 0))
+                .map(keyed -> keyed.buffer.name())
+                .toList();
     }
 }

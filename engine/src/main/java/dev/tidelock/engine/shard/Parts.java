@@ -516,6 +516,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public List<String> usedLogs(long deployment) {
+        AssembledPart part = parts.get(deployment);
+        return part == null ? List.of() : Stocks.usedLogs(part.store);
+    }
+
+    @Override
     public void endGenerations(long deployment, Runnable saved) {
         change(deployment, saved, AssembledPart::endGenerations);
     }

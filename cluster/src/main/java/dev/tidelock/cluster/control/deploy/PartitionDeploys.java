@@ -18,16 +18,12 @@ import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.rollout.JointStop;
 import dev.tidelock.cluster.control.rollout.Refusals;
-import dev.tidelock.cluster.control.rollout.Removal;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.Attempt;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.compiler.Separability;
 import dev.tidelock.keys.PartitionNames;
-import dev.tidelock.model.Connector;
-import dev.tidelock.model.End;
-import dev.tidelock.model.Operation;
 import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Settings;
 import java.util.ArrayList;
@@ -36,8 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -241,34 +235,18 @@ public final class PartitionDeploys {
                 return Optional.empty();
             }
             Recipe recipe = recipe();
-            Set<String> staying = Set.copyOf(targets);
-            Set<String> outputs = request.connector().ports().stream()
-                    .filter(port -> port.operation() == Operation.TAKE)
-                    .map(Connector.Port::name)
-                    .collect(Collectors.toSet());
+            var redivision = new Redivision(rollouts, targets, request.connector());
             var plan = new JointStop.Plan() {
                 @Override
                 public void require(Deployment row, List<Found> stocks) {
-                    Removal.requireEmpty(
-                            row.name(),
-                            row.layout(),
-                            stocks,
-                            "the partitions and their key change only while none holds an item, so take or purge them first");
-                    if (stocks.stream()
-                            .anyMatch(found ->
-                                    found.stock().items() > 0 && found.stock().kind() == End.Kind.TAKE)) {
-                        rollouts.requireCollected(
-                                row.name(),
-                                row.layout(),
-                                port -> !staying.contains(row.name()) || !outputs.contains(port));
-                    }
+                    redivision.require(row, stocks);
                 }
 
                 @Override
                 public void decide(Edit edit, List<Deployment> closed) {
                     Map<String, Deployment> byName = Maps.uniqueIndex(closed, Deployment::name);
                     install(edit, recipe, targets, byName);
-                    closed.stream().filter(row -> !staying.contains(row.name())).forEach(edit::put);
+                    closed.stream().filter(row -> !redivision.keeps(row)).forEach(edit::put);
                     attempt.noteWork(edit, difference);
                 }
             };

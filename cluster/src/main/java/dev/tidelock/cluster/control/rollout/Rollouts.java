@@ -9,7 +9,6 @@ import dev.tidelock.cluster.catalog.Fetching;
 import dev.tidelock.cluster.catalog.Fetching.Fetch;
 import dev.tidelock.cluster.catalog.Heirs;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.rpc.Calls;
@@ -26,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rollouts under way in one term: at most one for each connector. Callers hold the connector's lock. */
@@ -167,29 +165,14 @@ public final class Rollouts {
         }
     }
 
-    /** Throws if a reader's items would be left at a port that goes, where it would not look for them again. */
-    public void requireCollected(String name, Layout layout, Predicate<String> goes) {
-        List<String> left;
+    public List<Exports.Readers> readers(String name, Layout layout) {
         try {
-            left = calls
-                    .all(
-                            layout.portShards(),
-                            shard -> leaders.call(
-                                    shard, Exports.UNCOLLECTED, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
-                    .stream()
-                    .flatMap(readers -> readers.all().stream())
-                    .filter(reader -> goes.test(reader.port()))
-                    .map(reader -> reader.client() + " has not said done for " + Difference.items(reader.items())
-                            + " at " + name + "/" + reader.port())
-                    .toList();
+            return calls.all(
+                    layout.shards(),
+                    shard -> leaders.call(
+                            shard, Exports.READERS, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE));
         } catch (ClusterException e) {
             throw Waiting.stopping() ? e : Refusals.cannotStop(name, e);
-        }
-        if (!left.isEmpty()) {
-            throw Refusals.of(
-                    name + " has undelivered items at ports that would go",
-                    left,
-                    "let those readers finish, or `collect` their items");
         }
     }
 

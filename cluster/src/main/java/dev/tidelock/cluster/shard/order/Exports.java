@@ -45,14 +45,14 @@ public final class Exports {
     /** The record is null if this server did not hand out the piece before. */
     public record Piece(@Nullable ByteString record, long ticket, boolean more) {}
 
-    /** See {@link dev.tidelock.engine.Admin#uncollected}. */
-    public record Readers(List<Uncollected> all) {}
+    /** What a part knows of its readers that a deploy from scratch would not. See {@link dev.tidelock.engine.Admin#uncollected}. */
+    public record Readers(List<Uncollected> uncollected, List<String> usedLogs) {}
 
     public static final Method<Queries.PartOf, Stocks> COUNT =
             new Method<>("count", Queries.PartOf.class, Stocks.class);
     public static final Method<Queries.PartOf, Space> SPACE = new Method<>("space", Queries.PartOf.class, Space.class);
-    public static final Method<Queries.PartOf, Readers> UNCOLLECTED =
-            new Method<>("uncollected", Queries.PartOf.class, Readers.class);
+    public static final Method<Queries.PartOf, Readers> READERS =
+            new Method<>("readers", Queries.PartOf.class, Readers.class);
     public static final Method<Fetch, Piece> FETCH = new Method<>("export", Fetch.class, Piece.class);
 
     private static final Piece LOST = new Piece(null, 0, false);
@@ -95,10 +95,11 @@ public final class Exports {
                 part -> new Stocks(Waiting.result(copies.requireHost(part.shard())
                         .<List<Stock>>ask((engine, done) -> engine.admin().count(part.deployment(), done::complete)))));
         calls.serve(
-                UNCOLLECTED,
-                part -> new Readers(Waiting.result(copies.requireHost(part.shard())
-                        .<List<Uncollected>>ask(
-                                (engine, done) -> engine.admin().uncollected(part.deployment(), done::complete)))));
+                READERS,
+                part -> Waiting.result(copies.requireHost(part.shard()).<Readers>ask((engine, done) -> {
+                    List<String> logs = engine.admin().usedLogs(part.deployment());
+                    engine.admin().uncollected(part.deployment(), found -> done.complete(new Readers(found, logs)));
+                })));
         calls.serve(
                 SPACE,
                 part -> Waiting.result(copies.requireHost(part.shard())
