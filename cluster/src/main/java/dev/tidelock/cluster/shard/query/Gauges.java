@@ -155,6 +155,16 @@ public final class Gauges {
         Copy copy = copies.get(report.shard());
         ChunkRepair.Findings chunks =
                 copy == null ? ChunkRepair.Findings.NONE : copy.repair().findings();
+        all.add(gauge(
+                "shard_copies",
+                "The members that this copy knows of",
+                labels,
+                report.members().size()));
+        all.add(gauge(
+                "shard_hollow",
+                "1 if this copy acknowledges records before it has its chunks",
+                labels,
+                copy != null && copy.started() && copy.group().isHollow() ? 1 : 0));
         all.add(gauge("listed_chunks", "Chunk files that this copy needs", labels, chunks.listed()));
         all.add(gauge("missing_chunks", "Those of them that it lacks", labels, chunks.missing()));
         all.add(gauge(
