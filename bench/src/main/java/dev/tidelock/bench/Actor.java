@@ -1,5 +1,6 @@
 package dev.tidelock.bench;
 
+import dev.tidelock.client.Seek;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
@@ -26,6 +27,7 @@ final class Actor {
     private final Tidelock connection;
     private final ScheduledExecutorService thread;
     private final Port putPort;
+private final ClusterOptions cluster;
 
     private @Nullable PortWriter portWriter;
     private @Nullable PortReader portReader;
@@ -35,6 +37,7 @@ final class Actor {
     private @Nullable Caller caller;
     private volatile @Nullable Replies replies;
     private long openedNanos;
+private @Nullable Subscriber subscriber;
 
     /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
     Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster) {
@@ -50,7 +53,7 @@ final class Actor {
                         .orElseThrow();
         connection = Tidelock.connect(cluster);
         thread = connection.executor();
-        putPort = member.putPort();
+        putPort = member.putPort(); this.cluster = cluster;
     }
 
     /** The library routes each put, as it would for any service, though this one has only one partition's. */
@@ -74,9 +77,18 @@ final class Actor {
             portWriter = connection.writer(putPort.whole().toString(), options);
         }
         if (member.entry().role() != Role.PUT) {
-            portReader = connection.reader(member.port().whole().toString(), options);
-        }
-    }
+            portReader = subscriber == null ? connection.reader(member.port().whole().toString(), options) : connection.reader(member.port().toString(), name); } }
+
+/** Call before opening, at a log's port. The name is durable, so that the log keeps its items however it lags. */
+void subscribe(Seek start, boolean isFirst) {
+subscriber = new Subscriber(member.port().toString(), isFirst);
+var _ = connection.seek(member.port().toString(), name, start); }
+
+/** Call after closing. */
+void unsubscribe() {
+if (subscriber != null) { try (Tidelock fresh = Tidelock.connect(cluster)) { fresh.forget(member.port().toString(), name); } } }
+
+Member member() { return member; }
 
     /** Readers grant their takes at once, and writers wait for the timeline to start. */
     CompletableFuture<Void> start(Stage stage) {
@@ -93,8 +105,8 @@ final class Actor {
             }
         }
         if (portReader != null) {
-            reader = new Reader(
-                    member, stage, portReader, checker.reader(member.port().name(), name), thread, relay);
+            LiveChecker.Reader checked = subscriber == null || subscriber.isFirst() ? checker.reader(member.port().name(), name) : null;
+reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay);
         }
         return CompletableFuture.runAsync(
                 source != null ? source::start : reader != null ? reader::start : () -> {}, thread);

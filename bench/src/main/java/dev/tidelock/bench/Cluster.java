@@ -67,8 +67,7 @@ final class Cluster {
                 for (JsonNode buffer : connector.path("buffers")) {
                     buffers.put(
                             buffer.path("name").asText(),
-                            buffer.path(buffer.hasNonNull("fill") ? "fill" : "capacity")
-                                    .asLong());
+                            untaken(buffer));
                 }
                 buffers.values().removeIf(fill -> fill == 0);
                 fills.put(connector.path("name").asText(), buffers);
@@ -76,7 +75,11 @@ final class Cluster {
             return Maps.toMap(connectors, name -> fills.getOrDefault(name, Map.of()));
         }
 
-        private List<JsonNode> servers() {
+        /** A log also keeps items that all its subscribers have taken. */
+private static long untaken(JsonNode buffer) {
+return buffer.hasNonNull("log") ? buffer.at("/log/slowest/0/lag").asLong() : buffer.path(buffer.hasNonNull("fill") ? "fill" : "capacity").asLong(); }
+
+private List<JsonNode> servers() {
             return json.path("servers").valueStream().toList();
         }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.bench;
 
+import dev.tidelock.client.Payload;
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Entry;
@@ -22,7 +23,8 @@ final class Reader {
     private final Stage stage;
     private final Timeline timeline;
     private final PortReader port;
-    private final LiveChecker.Reader checker;
+    private final LiveChecker.@Nullable Reader checker;
+private final @Nullable Subscriber subscriber;
     private final KeyedChecker.@Nullable Reader keyed;
     private final ScheduledExecutorService thread;
     private final @Nullable Relay relay;
@@ -52,16 +54,15 @@ final class Reader {
             Member member,
             Stage stage,
             PortReader port,
-            LiveChecker.Reader checker,
-            ScheduledExecutorService thread,
+            LiveChecker.@Nullable Reader checker, @Nullable Subscriber subscriber, ScheduledExecutorService thread,
             @Nullable Relay relay) {
         this.member = member;
         this.stage = stage;
         this.port = port;
-        this.checker = checker;
+        this.checker = checker; this.subscriber = subscriber;
         this.thread = thread;
         this.relay = relay;
-        keyed = stage.results()
+        keyed = checker == null ? null : stage.results()
                 .keyedChecker(member.port().connector())
                 .reader(member.port().name(), this::decodeAndTime);
         entry = member.entry();
@@ -103,7 +104,7 @@ final class Reader {
     /** Call after the session has closed. */
     void report() {
         tally.completionsByPort.put(member.port().toString(), tally.takes);
-        stage.results().add(member, tally);
+        if (subscriber != null) { subscriber.addTo(tally); } stage.results().add(member, tally);
     }
 
     private void onBurstChange() {
@@ -142,8 +143,7 @@ final class Reader {
         }
     }
 
-    private void took(Outcome.Completed outcome, long sentNanos, long nowNanos) {
-        ByteString bytes = outcome.item().bytes();
+    private void took(Outcome.Completed outcome, Payload item, long sentNanos, long nowNanos) { ByteString bytes = item.bytes();
         if (scratch.length < bytes.size()) {
             scratch = new byte[bytes.size()];
         }
@@ -152,10 +152,10 @@ final class Reader {
         int idAt = ItemId.find(scratch, bytes.size());
         boolean intact = idAt >= 0
                 && id.read(scratch, idAt, bytes.size())
-                && !outcome.item().opaque();
+                && !item.opaque();
         boolean ours = idAt >= 0 && id.run == stage.run();
-        checker.took(
-                outcome.seq(), ours ? id.checkedId : LiveChecker.FOREIGN, intact, outcome.step(), sentNanos, nowNanos);
+        if (checker != null) { checker.took(
+                outcome.seq(), ours ? id.checkedId : LiveChecker.FOREIGN, intact, outcome.step(), sentNanos, nowNanos); }
         takeCount.setOpaque(takeCount.getPlain() + 1);
         completedInBurst++;
         if (timeline.isMeasured(nowNanos)) {
@@ -225,12 +225,12 @@ final class Reader {
             }
             switch (outcome) {
                 case Outcome.Completed completed -> {
-                    took(completed, sentNanos, nowNanos);
+                    Payload item = subscriber == null ? completed.item() : subscriber.took(completed.item()); took(completed, item, sentNanos, nowNanos);
                     if (relay == null || cancelledBelow == Long.MAX_VALUE) {
                         port.acknowledge(seq);
                     } else {
                         unfinished++;
-                        relay.pass(completed.item(), nowNanos, () -> {
+                        relay.pass(item, nowNanos, () -> {
                             unfinished--;
                             port.acknowledge(seq);
                             grant(timeline.now());
@@ -251,7 +251,7 @@ final class Reader {
         public void onError(long seq, TidelockException error) {
             stage.failed(port, error);
             onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
-            checker.unknown(seq, sentNanos);
+            if (checker != null) { checker.unknown(seq, sentNanos); }
             if (keyed != null) {
                 keyed.unknown();
             }

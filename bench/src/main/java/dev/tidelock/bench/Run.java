@@ -1,5 +1,9 @@
 package dev.tidelock.bench;
 
+import dev.tidelock.bench.Workload.Port;
+import java.util.HashMap;
+import java.util.Map;
+import dev.tidelock.client.Seek;
 import static dev.tidelock.bench.BenchOptions.require;
 
 import com.google.common.base.Throwables;
@@ -35,7 +39,10 @@ final class Run {
     /** Time for the readers' first takes to reach the cluster before the first put does. */
     private static final Duration HEAD_START = Duration.ofMillis(300);
 
-    private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
+    /** Allows for servers whose clocks are behind. */
+private static final Duration EARLY_SEEK = Duration.ofSeconds(2);
+
+private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
     private static final Duration MIN_OPEN_TIMEOUT = Duration.ofSeconds(30);
     /** Above this rate puts fall due on a millisecond's grid, and below it to the microsecond. */
     private static final double COARSE_TIMERS_PER_SECOND = 5_000;
@@ -108,7 +115,7 @@ final class Run {
             }
         } finally {
             all(Actor::closeWriter);
-            all(Actor::close);
+            all(Actor::close); unsubscribe(results);
         }
         actors.forEach(Actor::report);
         try {
@@ -162,10 +169,23 @@ final class Run {
             actors.add(new Actor(member, runName, partitionsByName, patient.withAddresses(addresses)));
             results.checker(member.port().connector());
         }
-        inParallel(actors, OPENS_AT_ONCE, Actor::open);
+        subscribe(results);
+inParallel(actors, OPENS_AT_ONCE, Actor::open);
     }
 
-    private Timeline drive(List<Member> members, Results results, @Nullable History history)
+/** Subscribers skip what earlier runs have left. A process among several may open after the others' first puts. */
+private void subscribe(Results results) throws InterruptedException {
+Map<Port, Boolean> isLog = new HashMap<>();
+Map<Port, Integer> firsts = new HashMap<>();
+results.clientPlan.members().forEach(member -> firsts.putIfAbsent(member.port(), member.number()));
+List<Actor> subscribers = actors.stream().filter(actor -> isLog.computeIfAbsent(actor.member().port().whole(), port -> Logs.serves(workload.deployment(port.connector()).connector(), port.name()))).toList();
+Seek start = options.startAt == null ? Seek.newest() : Seek.time(options.startAt.minus(EARLY_SEEK));
+inParallel(subscribers, OPENS_AT_ONCE, actor -> actor.subscribe(start, Objects.equals(firsts.get(actor.member().port()), actor.member().number()))); }
+
+    private void unsubscribe(Results results) throws InterruptedException {
+try { inParallel(actors, OPENS_AT_ONCE, Actor::unsubscribe); } catch (TidelockException e) { results.noteError("subscribers are left, which `tidelock inspect` names: " + e.getMessage()); } }
+
+private Timeline drive(List<Member> members, Results results, @Nullable History history)
             throws InterruptedException {
         Instant start = options.startAt != null
                 ? options.startAt

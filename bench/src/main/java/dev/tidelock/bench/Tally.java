@@ -1,5 +1,7 @@
 package dev.tidelock.bench;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonGetter;
@@ -29,6 +31,13 @@ final class Tally {
     long wrongReplies;
     long strayReplies;
     long missingReplies;
+
+    // Of subscribers, in the whole run.
+    long skippedOffsets;
+    long repeatedOffsets;
+    long malformedItems;
+    final Map<String, Set<String>> digestsByPort = new HashMap<>();
+
     /** Completions of the worst and best served closed-loop writers. */
     long fewest = Long.MAX_VALUE;
 
@@ -44,7 +53,10 @@ final class Tally {
         return new Histogram(2);
     }
 
-    void add(Tally other) {
+    void noteDigest(String port, String digest) {
+digestsByPort.computeIfAbsent(port, _ -> new HashSet<>()).add(digest); }
+
+void add(Tally other) {
         puts += other.puts;
         takes += other.takes;
         negotiated += other.negotiated;
@@ -57,6 +69,8 @@ final class Tally {
         wrongReplies += other.wrongReplies;
         strayReplies += other.strayReplies;
         missingReplies += other.missingReplies;
+skippedOffsets += other.skippedOffsets; repeatedOffsets += other.repeatedOffsets; malformedItems += other.malformedItems;
+other.digestsByPort.forEach((port, digests) -> digests.forEach(digest -> noteDigest(port, digest)));
         worstClientP99 = Math.max(worstClientP99, other.worstClientP99);
         fewest = Math.min(fewest, other.fewest);
         most = Math.max(most, other.most);

@@ -73,7 +73,7 @@ final class Transcript implements AutoCloseable {
         startedEmpty.add(connector);
     }
 
-    /** What an earlier run left in a cell cannot be seen from here. */
+    /** What an earlier run left in a cell or a log cannot be seen from here. */
     void noteFillsAtStart(Map<String, Map<String, Long>> fills) {
         fills.forEach((name, buffers) -> {
             Connector connector = connectors.get(PartitionNames.wholeOf(name));
@@ -81,8 +81,7 @@ final class Transcript implements AutoCloseable {
                     && buffers.isEmpty()
                     && !has(
                             connector,
-                            kind -> kind instanceof Primitive.Rules rules
-                                    && !rules.cells().isEmpty())) {
+                            kind -> kind instanceof Primitive.Log || (kind instanceof Primitive.Rules rules && !rules.cells().isEmpty()))) {
                 startedEmpty.add(name);
             }
         });
