@@ -11,6 +11,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [How automata are represented](automata.md): a search for steps, in place of a table of transitions.
 - [The meaning of "only if it must"](context-dependence.md): when a `lossy` may lose, and a low input flow.
 - [Chains of fifos run as one buffer](fifo-fusion.md): no steps for hidden moves.
+- [Logs and subscribers](logs.md): each item once, and a cursor for each name.
 - [Buffers with keys and time](keyed-buffers.md): `delay`, `join` and `jobs`.
 - [Queues by key, stamps and calls](queues-by-key.md): how many small queues share chunks, and how a caller knows its reply.
 - [Blaming the item at fault](blaming-the-item-at-fault.md): why nothing is guessed when an expression fails, and how `dead add` names one item.

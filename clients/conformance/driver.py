@@ -13,6 +13,7 @@ It has `partition` unless that is 0.
     abandon {session}: stops waiting for a take, as its language allows; a promise of TypeScript cannot be given up
     kept {session}: lists a writer's kept outcomes
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
+    seek {port, client, to, where?}: lists the `offset` in each partition; forget {port, client}
     receipt {session}: waits for it, and gives `saved`
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}
     flood {session, values, count}, drain {session, values, count}, clock: for timing; the values come in turn

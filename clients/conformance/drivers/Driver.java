@@ -10,6 +10,7 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortSession;
 import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.Seek;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
@@ -76,6 +77,14 @@ public final class Driver {
         Object reply = Map.of();
         switch (command.get("do").asText()) {
             case "connect" -> connect(command);
+            case "seek" -> reply = cluster.seek(
+                            command.get("port").asText(),
+                            command.get("client").asText(),
+                            new Seek(command.get("to").asText(), command.path("where").asText()))
+                    .stream()
+                    .map(position -> Map.of("offset", position.offset()))
+                    .toList();
+            case "forget" -> cluster.forget(command.get("port").asText(), command.get("client").asText());
             case "open" -> reply = open(command);
             case "put" -> reply = describe(((PortWriter) session).put(payload(command.get("value")), timeout));
             case "take" -> reply = describe(((PortReader) session).take(timeout));

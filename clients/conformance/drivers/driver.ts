@@ -20,6 +20,8 @@ interface Command extends SessionOptions {
   port: string;
   value: Value;
   values: Value[];
+  to: "oldest" | "newest" | number;
+  where?: string;
   seq: number;
   count: number;
   timeoutMs?: number;
@@ -71,6 +73,14 @@ const commands: Record<string, (command: Command) => unknown> = {
     const { tokenFile } = command;
     const token = tokenFile === undefined ? command.token : () => readFileSync(tokenFile, "utf8");
     cluster = connect({ ...command, addresses: command.cluster, token });
+  },
+  async seek(command) {
+    assert(cluster);
+    const positions = await cluster.seek(command.port, command.client ?? "", command.to, command);
+    return positions.map(({ offset }) => ({ offset }));
+  },
+  async forget(command) {
+    await cluster?.forget(command.port, command.client ?? "");
   },
   async open(command) {
     assert(cluster);

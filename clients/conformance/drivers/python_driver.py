@@ -73,6 +73,15 @@ class Driver:
         if self.cluster is not None:
             await result_of(self.cluster.close())
 
+    async def seek(self, command: Json) -> list[Json]:
+        assert self.cluster is not None
+        seeking = self.cluster.seek(command["port"], command["client"], command["to"], where=command.get("where", ""))
+        return [{"offset": position.offset} for position in await result_of(seeking)]
+
+    async def forget(self, command: Json) -> None:
+        assert self.cluster is not None
+        await result_of(self.cluster.forget(command["port"], command["client"]))
+
     async def open(self, command: Json) -> Json:
         opening = getattr(self.cluster, command["kind"])(
             command["port"],

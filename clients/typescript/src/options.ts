@@ -110,7 +110,8 @@ export class SessionSettings {
   readonly startingAt: number | undefined;
   readonly window: number;
   readonly keepOutcomes: boolean;
-  readonly forgetOnClose: boolean;
+  forgetOnClose: boolean;
+  seek: { to: string; where: string; acknowledge: boolean } | undefined;
   readonly resume: boolean;
   readonly stay: boolean;
   readonly acceptsFeeds: boolean;

@@ -92,7 +92,8 @@ export class Session implements Listener {
     const direction = resume ? { isPutPort: puts } : {};
     const confirm = ephemeral && !puts;
     const open = { port, client, resume, ephemeral, stay, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
-    this.#link = new Link(servers, open, this);
+    const subscription = { throwaway: settings.forgetOnClose && !(puts || resume), seek: settings.seek ?? null };
+    this.#link = new Link(servers, { ...open, ...subscription }, this);
     this.#link.askNext();
   }
 

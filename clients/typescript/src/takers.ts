@@ -122,10 +122,15 @@ export class Takers implements Listener {
     this.#takes--;
     this.onWord?.(seq, word);
     const failed = word instanceof TidelockError;
+    // Such a refusal takes the place of a log's item, so some caller must hear of it.
+    const passedAnItem =
+      !failed && word.outcome === "refused" && word.reason.startsWith("the filter failed at offset ");
     if (failed ? starter === undefined : word.outcome === "completed") {
       this.refusal = undefined;
       this.#handOver(word as Taken | TidelockError);
-    } else if (!failed && seq < this.ownFrom) {
+    } else if (passedAnItem && starter === undefined) {
+      this.#handOver(new TidelockError("BAD_REQUEST", word.reason));
+    } else if (!failed && !passedAnItem && seq < this.ownFrom) {
       this.skipping = true;
     } else if (!failed && word.outcome === "refused" && starter === undefined) {
       if (word.reason !== "timeout" && word.reason !== CANCELLED.reason) this.refusal = word.reason;

@@ -2,6 +2,7 @@ import { Caller, type CallerOptions } from "./caller.js";
 import { Connection } from "./connection.js";
 import { type ClusterOptions, ClusterSettings, type SessionOptions, SessionSettings } from "./options.js";
 import { Reader, Writer } from "./ports.js";
+import { forget, type Position, type SeekOptions, type SeekTarget, seek } from "./subscribers.js";
 import { type Handler, MAX_CONCURRENCY, type Worker, type WorkerOptions, Workers } from "./worker.js";
 
 /** Describes a cluster; nothing is dialled yet. */
@@ -40,6 +41,20 @@ export class Tidelock {
       await writer.close();
       throw error;
     }
+  }
+
+  /**
+   * Sets the cursor and the filter of a subscriber at a log's port, in each partition. It ends the name's sessions and
+   * drops what they had not acknowledged, so its next reader begins with the item that was sought. It fails with `GONE`
+   * if that is no longer kept. Other partitions may then have moved.
+   */
+  seek(port: string, client: string, to: SeekTarget, options: SeekOptions = {}): Promise<Position[]> {
+    return seek(this.#connection, port, client, to, options);
+  }
+
+  /** Erases a reader's name, with the items that it has not acknowledged. A log then keeps nothing more for it. */
+  forget(port: string, client: string): Promise<void> {
+    return forget(this.#connection, port, client);
   }
 
   /** Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name. */

@@ -4,6 +4,7 @@ from tidelock._blocking import Caller, Reader, Tidelock, Worker, Writer, connect
 from tidelock._caller import NoReplyError
 from tidelock._errors import Code, TidelockError
 from tidelock._lease import Job, RetryLater
+from tidelock._subscribers import Position
 from tidelock._threads import Pending
 from tidelock._values import MAX_VALUE_BYTES, Completed, Outcome, Payload, Refused, Unknown
 
@@ -17,6 +18,7 @@ __all__ = [
     "Outcome",
     "Payload",
     "Pending",
+    "Position",
     "Reader",
     "Refused",
     "RetryLater",

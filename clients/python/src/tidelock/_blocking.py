@@ -8,7 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar, cast
 
-from tidelock import aio
+from tidelock import _subscribers, aio
 from tidelock._caller import Unawaited
 from tidelock._errands import ERRANDS, Batch
 from tidelock._errors import TidelockError
@@ -294,6 +294,19 @@ class Tidelock:
         are dropped. It runs on the network thread, so it must return at once.
         """
         return Caller(ERRANDS.run(aio.Tidelock(self._connection).caller(ask, reply, client, unawaited=unawaited)))
+
+    def seek(self, port: str, client: str, to: _subscribers.Target, *, where: str = "") -> list[_subscribers.Position]:
+        """Sets the cursor and the filter of a subscriber at a log's port, in each partition.
+
+        `to` is "oldest", "newest", an offset or a time. `where` is CEL over `value`, the item as it was put. It ends the
+        name's sessions and drops what they had not acknowledged, so its next reader begins with the item that was sought.
+        It raises `GONE` if that is no longer kept. Other partitions may then have moved.
+        """
+        return ERRANDS.run(_subscribers.seek(self._connection, port, client, to, where))
+
+    def forget(self, port: str, client: str) -> None:
+        """Erases a reader's name, with the items that it has not acknowledged. A log then keeps nothing more for it."""
+        ERRANDS.run(_subscribers.forget(self._connection, port, client))
 
     def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name.

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
+from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError
 
 MAX_WINDOW = 32_768
@@ -102,6 +103,7 @@ class SessionOptions:
         self.keep_outcomes = keep_outcomes
         self.accepts_feeds = not keep_outcomes
         self.ephemeral = False
+        self.seek: wire.Seek | None = None
         # Whether its caller has stopped waiting for the opening.
         self.given_up = False
 

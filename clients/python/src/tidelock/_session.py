@@ -105,6 +105,9 @@ class Session:
         opening.partition_epoch = partition_epoch
         opening.stay = options.stays
         opening.confirm = options.ephemeral and not puts
+        opening.throwaway = options.forget_on_close and not (puts or options.resume)
+        if options.seek is not None:
+            opening.seek.CopyFrom(options.seek)
         if options.resume:
             opening.is_put_port = puts
         self._link = Link(servers, opening, self)

@@ -7,9 +7,12 @@ waiting, and the next caller starts none. Any other word goes only to the caller
 from collections import OrderedDict
 from collections.abc import Callable
 
-from tidelock._errors import TidelockError
+from tidelock._errors import Code, TidelockError
 from tidelock._values import Completed, Outcome, Refused, Unknown
 from tidelock._window import CANCELLED, GRACE_SECONDS, NEVER, Call, News, Operation, Window, Word
+
+# Such a refusal takes the place of a log's item, so some caller must hear of it.
+_PASSED_AN_ITEM = "the filter failed at offset "
 
 
 class Takers:
@@ -120,7 +123,9 @@ class Takers:
         if isinstance(word, Completed) or (starter is None and isinstance(word, TidelockError)):
             self.refusal = None
             self._hand_over(seq, word)
-        elif isinstance(word, Refused) and seq < self.own_from:
+        elif isinstance(word, Refused) and starter is None and word.reason.startswith(_PASSED_AN_ITEM):
+            self._hand_over(seq, TidelockError(Code.BAD_REQUEST, word.reason))
+        elif isinstance(word, Refused) and seq < self.own_from and not word.reason.startswith(_PASSED_AN_ITEM):
             self.skipping = True
         elif isinstance(word, Refused) and starter is None and word.reason not in ("timeout", CANCELLED.reason):
             self.refusal = word.reason

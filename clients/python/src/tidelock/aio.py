@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
+from tidelock import _subscribers
 from tidelock._caller import Caller, Unawaited
 from tidelock._errors import Code, TidelockError
 from tidelock._lease import Job, Lease
@@ -240,6 +241,16 @@ class Tidelock:
         except BaseException:
             await writer.close()
             raise
+
+    async def seek(
+        self, port: str, client: str, to: _subscribers.Target, *, where: str = ""
+    ) -> list[_subscribers.Position]:
+        """See `tidelock.Tidelock.seek`."""
+        return await NETWORK.call(_subscribers.seek(self._connection, port, client, to, where))
+
+    async def forget(self, port: str, client: str) -> None:
+        """See `tidelock.Tidelock.forget`."""
+        await NETWORK.call(_subscribers.forget(self._connection, port, client))
 
     async def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """See `tidelock.Tidelock.worker`. Handlers run on this loop. Leases are renewed even while one blocks it."""

@@ -1,6 +1,5 @@
 package dev.tidelock.bench;
 
-import dev.tidelock.client.Seek;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
@@ -8,6 +7,7 @@ import dev.tidelock.client.Caller;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.Seek;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.keys.KeyHash;
@@ -27,7 +27,7 @@ final class Actor {
     private final Tidelock connection;
     private final ScheduledExecutorService thread;
     private final Port putPort;
-private final ClusterOptions cluster;
+    private final ClusterOptions cluster;
 
     private @Nullable PortWriter portWriter;
     private @Nullable PortReader portReader;
@@ -37,7 +37,7 @@ private final ClusterOptions cluster;
     private @Nullable Caller caller;
     private volatile @Nullable Replies replies;
     private long openedNanos;
-private @Nullable Subscriber subscriber;
+    private @Nullable Subscriber subscriber;
 
     /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
     Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster) {
@@ -53,7 +53,8 @@ private @Nullable Subscriber subscriber;
                         .orElseThrow();
         connection = Tidelock.connect(cluster);
         thread = connection.executor();
-        putPort = member.putPort(); this.cluster = cluster;
+        putPort = member.putPort();
+        this.cluster = cluster;
     }
 
     /** The library routes each put, as it would for any service, though this one has only one partition's. */
@@ -77,18 +78,30 @@ private @Nullable Subscriber subscriber;
             portWriter = connection.writer(putPort.whole().toString(), options);
         }
         if (member.entry().role() != Role.PUT) {
-            portReader = subscriber == null ? connection.reader(member.port().whole().toString(), options) : connection.reader(member.port().toString(), name); } }
+            portReader = subscriber == null
+                    ? connection.reader(member.port().whole().toString(), options)
+                    : connection.reader(member.port().toString(), name);
+        }
+    }
 
-/** Call before opening, at a log's port. The name is durable, so that the log keeps its items however it lags. */
-void subscribe(Seek start, boolean isFirst) {
-subscriber = new Subscriber(member.port().toString(), isFirst);
-var _ = connection.seek(member.port().toString(), name, start); }
+    /** Call before opening, at a log's port. The name is durable, so that the log keeps its items however it lags. */
+    void subscribe(Seek start, boolean isFirst) {
+        subscriber = new Subscriber(member.port().toString(), isFirst);
+        var _ = connection.seek(member.port().toString(), name, start);
+    }
 
-/** Call after closing. */
-void unsubscribe() {
-if (subscriber != null) { try (Tidelock fresh = Tidelock.connect(cluster)) { fresh.forget(member.port().toString(), name); } } }
+    /** Call after closing. */
+    void unsubscribe() {
+        if (subscriber != null) {
+            try (Tidelock fresh = Tidelock.connect(cluster)) {
+                fresh.forget(member.port().toString(), name);
+            }
+        }
+    }
 
-Member member() { return member; }
+    Member member() {
+        return member;
+    }
 
     /** Readers grant their takes at once, and writers wait for the timeline to start. */
     CompletableFuture<Void> start(Stage stage) {
@@ -105,8 +118,10 @@ Member member() { return member; }
             }
         }
         if (portReader != null) {
-            LiveChecker.Reader checked = subscriber == null || subscriber.isFirst() ? checker.reader(member.port().name(), name) : null;
-reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay);
+            LiveChecker.Reader checked = subscriber == null || subscriber.isFirst()
+                    ? checker.reader(member.port().name(), name)
+                    : null;
+            reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay);
         }
         return CompletableFuture.runAsync(
                 source != null ? source::start : reader != null ? reader::start : () -> {}, thread);

@@ -65,9 +65,7 @@ final class Cluster {
             for (JsonNode connector : json.path("connectors")) {
                 Map<String, Long> buffers = new HashMap<>();
                 for (JsonNode buffer : connector.path("buffers")) {
-                    buffers.put(
-                            buffer.path("name").asText(),
-                            untaken(buffer));
+                    buffers.put(buffer.path("name").asText(), untaken(buffer));
                 }
                 buffers.values().removeIf(fill -> fill == 0);
                 fills.put(connector.path("name").asText(), buffers);
@@ -76,10 +74,14 @@ final class Cluster {
         }
 
         /** A log also keeps items that all its subscribers have taken. */
-private static long untaken(JsonNode buffer) {
-return buffer.hasNonNull("log") ? buffer.at("/log/slowest/0/lag").asLong() : buffer.path(buffer.hasNonNull("fill") ? "fill" : "capacity").asLong(); }
+        private static long untaken(JsonNode buffer) {
+            return buffer.hasNonNull("log")
+                    ? buffer.at("/log/slowest/0/lag").asLong()
+                    : buffer.path(buffer.hasNonNull("fill") ? "fill" : "capacity")
+                            .asLong();
+        }
 
-private List<JsonNode> servers() {
+        private List<JsonNode> servers() {
             return json.path("servers").valueStream().toList();
         }
 

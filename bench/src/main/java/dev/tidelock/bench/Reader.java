@@ -1,11 +1,11 @@
 package dev.tidelock.bench;
 
-import dev.tidelock.client.Payload;
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.client.Callback;
 import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.verify.KeyedChecker;
@@ -24,7 +24,7 @@ final class Reader {
     private final Timeline timeline;
     private final PortReader port;
     private final LiveChecker.@Nullable Reader checker;
-private final @Nullable Subscriber subscriber;
+    private final @Nullable Subscriber subscriber;
     private final KeyedChecker.@Nullable Reader keyed;
     private final ScheduledExecutorService thread;
     private final @Nullable Relay relay;
@@ -54,17 +54,22 @@ private final @Nullable Subscriber subscriber;
             Member member,
             Stage stage,
             PortReader port,
-            LiveChecker.@Nullable Reader checker, @Nullable Subscriber subscriber, ScheduledExecutorService thread,
+            LiveChecker.@Nullable Reader checker,
+            @Nullable Subscriber subscriber,
+            ScheduledExecutorService thread,
             @Nullable Relay relay) {
         this.member = member;
         this.stage = stage;
         this.port = port;
-        this.checker = checker; this.subscriber = subscriber;
+        this.checker = checker;
+        this.subscriber = subscriber;
         this.thread = thread;
         this.relay = relay;
-        keyed = checker == null ? null : stage.results()
-                .keyedChecker(member.port().connector())
-                .reader(member.port().name(), this::decodeAndTime);
+        keyed = checker == null
+                ? null
+                : stage.results()
+                        .keyedChecker(member.port().connector())
+                        .reader(member.port().name(), this::decodeAndTime);
         entry = member.entry();
         timeline = stage.timeline();
         log = stage.log("take", member.port(), port);
@@ -104,7 +109,10 @@ private final @Nullable Subscriber subscriber;
     /** Call after the session has closed. */
     void report() {
         tally.completionsByPort.put(member.port().toString(), tally.takes);
-        if (subscriber != null) { subscriber.addTo(tally); } stage.results().add(member, tally);
+        if (subscriber != null) {
+            subscriber.addTo(tally);
+        }
+        stage.results().add(member, tally);
     }
 
     private void onBurstChange() {
@@ -143,19 +151,25 @@ private final @Nullable Subscriber subscriber;
         }
     }
 
-    private void took(Outcome.Completed outcome, Payload item, long sentNanos, long nowNanos) { ByteString bytes = item.bytes();
+    private void took(Outcome.Completed outcome, Payload item, long sentNanos, long nowNanos) {
+        ByteString bytes = item.bytes();
         if (scratch.length < bytes.size()) {
             scratch = new byte[bytes.size()];
         }
         bytes.copyTo(scratch, 0);
 
         int idAt = ItemId.find(scratch, bytes.size());
-        boolean intact = idAt >= 0
-                && id.read(scratch, idAt, bytes.size())
-                && !item.opaque();
+        boolean intact = idAt >= 0 && id.read(scratch, idAt, bytes.size()) && !item.opaque();
         boolean ours = idAt >= 0 && id.run == stage.run();
-        if (checker != null) { checker.took(
-                outcome.seq(), ours ? id.checkedId : LiveChecker.FOREIGN, intact, outcome.step(), sentNanos, nowNanos); }
+        if (checker != null) {
+            checker.took(
+                    outcome.seq(),
+                    ours ? id.checkedId : LiveChecker.FOREIGN,
+                    intact,
+                    outcome.step(),
+                    sentNanos,
+                    nowNanos);
+        }
         takeCount.setOpaque(takeCount.getPlain() + 1);
         completedInBurst++;
         if (timeline.isMeasured(nowNanos)) {
@@ -225,7 +239,8 @@ private final @Nullable Subscriber subscriber;
             }
             switch (outcome) {
                 case Outcome.Completed completed -> {
-                    Payload item = subscriber == null ? completed.item() : subscriber.took(completed.item()); took(completed, item, sentNanos, nowNanos);
+                    Payload item = subscriber == null ? completed.item() : subscriber.took(completed.item());
+                    took(completed, item, sentNanos, nowNanos);
                     if (relay == null || cancelledBelow == Long.MAX_VALUE) {
                         port.acknowledge(seq);
                     } else {
@@ -251,7 +266,9 @@ private final @Nullable Subscriber subscriber;
         public void onError(long seq, TidelockException error) {
             stage.failed(port, error);
             onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
-            if (checker != null) { checker.unknown(seq, sentNanos); }
+            if (checker != null) {
+                checker.unknown(seq, sentNanos);
+            }
             if (keyed != null) {
                 keyed.unknown();
             }

@@ -63,7 +63,8 @@ final class Reporter {
                 live,
                 Findings.of(searched.values()),
                 new Findings(List.of(), gaps),
-                ofCalls(IntStream.range(0, load.size()).boxed().toList()), ofSubscribers(IntStream.range(0, load.size()).boxed().toList())));
+                ofCalls(IntStream.range(0, load.size()).boxed().toList()),
+                ofSubscribers(IntStream.range(0, load.size()).boxed().toList())));
         report.put("violations", findings.count());
         report.put("drained", results.drained && live.undecided().isEmpty());
         for (int i = 0; i < load.size(); i++) {
@@ -74,7 +75,11 @@ final class Reporter {
                     .mapToLong(name -> byConnector.getOrDefault(name, 0L))
                     .sum();
             ((ObjectNode) report.path("entries").path(i))
-                    .put("violations", count + ofCalls(List.of(i)).count() + ofSubscribers(List.of(i)).count());
+                    .put(
+                            "violations",
+                            count
+                                    + ofCalls(List.of(i)).count()
+                                    + ofSubscribers(List.of(i)).count());
         }
         List<String> misses = misses(report);
         report.put("held", misses.isEmpty());
@@ -113,9 +118,14 @@ final class Reporter {
     }
 
     private Findings ofSubscribers(List<Integer> entries) {
-return new Findings(Subscriber.violations(sum(entries), results.drained && results.errors.isEmpty() ).stream().filter(violation -> violation.count() > 0).toList(), List.of()); }
+        return new Findings(
+                Subscriber.violations(sum(entries), results.drained && results.errors.isEmpty()).stream()
+                        .filter(violation -> violation.count() > 0)
+                        .toList(),
+                List.of());
+    }
 
-private ObjectNode figures() {
+    private ObjectNode figures() {
         ObjectNode report = Json.MAPPER.createObjectNode();
         describe(report, IntStream.range(0, load.size()).boxed().toList());
         report.put("seed", results.setting.seed()).put("seconds", seconds).put("drained", results.drained);

@@ -109,13 +109,15 @@ final class Results implements AutoCloseable {
     LiveChecker checker(String connector) {
         return checkers.computeIfAbsent(
                 connector,
-                name -> new LiveChecker(name, Logs.asFifos(workload.deployment(name).connector()), partial));
+                name -> new LiveChecker(
+                        name, Logs.asFifos(workload.deployment(name).connector()), partial));
     }
 
     KeyedChecker keyedChecker(String connector) {
         return keyedCheckers.computeIfAbsent(
                 connector,
-                name -> new KeyedChecker(name, Logs.asFifos(workload.deployment(name).connector()), clockError));
+                name -> new KeyedChecker(
+                        name, Logs.asFifos(workload.deployment(name).connector()), clockError));
     }
 
     /** Of one connector alone. */

@@ -1,22 +1,22 @@
 package dev.tidelock.bench;
 
-import dev.tidelock.bench.Workload.Port;
-import java.util.HashMap;
-import java.util.Map;
-import dev.tidelock.client.Seek;
 import static dev.tidelock.bench.BenchOptions.require;
 
 import com.google.common.base.Throwables;
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Results.Setting;
+import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.Seek;
 import dev.tidelock.client.TidelockException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -40,9 +40,9 @@ final class Run {
     private static final Duration HEAD_START = Duration.ofMillis(300);
 
     /** Allows for servers whose clocks are behind. */
-private static final Duration EARLY_SEEK = Duration.ofSeconds(2);
+    private static final Duration EARLY_SEEK = Duration.ofSeconds(2);
 
-private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
+    private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
     private static final Duration MIN_OPEN_TIMEOUT = Duration.ofSeconds(30);
     /** Above this rate puts fall due on a millisecond's grid, and below it to the microsecond. */
     private static final double COARSE_TIMERS_PER_SECOND = 5_000;
@@ -115,7 +115,8 @@ private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
             }
         } finally {
             all(Actor::closeWriter);
-            all(Actor::close); unsubscribe(results);
+            all(Actor::close);
+            unsubscribe(results);
         }
         actors.forEach(Actor::report);
         try {
@@ -170,22 +171,40 @@ private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
             results.checker(member.port().connector());
         }
         subscribe(results);
-inParallel(actors, OPENS_AT_ONCE, Actor::open);
+        inParallel(actors, OPENS_AT_ONCE, Actor::open);
     }
 
-/** Subscribers skip what earlier runs have left. A process among several may open after the others' first puts. */
-private void subscribe(Results results) throws InterruptedException {
-Map<Port, Boolean> isLog = new HashMap<>();
-Map<Port, Integer> firsts = new HashMap<>();
-results.clientPlan.members().forEach(member -> firsts.putIfAbsent(member.port(), member.number()));
-List<Actor> subscribers = actors.stream().filter(actor -> isLog.computeIfAbsent(actor.member().port().whole(), port -> Logs.serves(workload.deployment(port.connector()).connector(), port.name()))).toList();
-Seek start = options.startAt == null ? Seek.newest() : Seek.time(options.startAt.minus(EARLY_SEEK));
-inParallel(subscribers, OPENS_AT_ONCE, actor -> actor.subscribe(start, Objects.equals(firsts.get(actor.member().port()), actor.member().number()))); }
+    /** Subscribers skip what earlier runs have left. A process among several may open after the others' first puts. */
+    private void subscribe(Results results) throws InterruptedException {
+        Map<Port, Boolean> isLog = new HashMap<>();
+        Map<Port, Integer> firsts = new HashMap<>();
+        results.clientPlan.members().forEach(member -> firsts.putIfAbsent(member.port(), member.number()));
+        List<Actor> subscribers = actors.stream()
+                .filter(actor -> isLog.computeIfAbsent(
+                        actor.member().port().whole(),
+                        port -> Logs.serves(
+                                workload.deployment(port.connector()).connector(), port.name())))
+                .toList();
+        Seek start = options.startAt == null ? Seek.newest() : Seek.time(options.startAt.minus(EARLY_SEEK));
+        inParallel(
+                subscribers,
+                OPENS_AT_ONCE,
+                actor -> actor.subscribe(
+                        start,
+                        Objects.equals(
+                                firsts.get(actor.member().port()),
+                                actor.member().number())));
+    }
 
     private void unsubscribe(Results results) throws InterruptedException {
-try { inParallel(actors, OPENS_AT_ONCE, Actor::unsubscribe); } catch (TidelockException e) { results.noteError("subscribers are left, which `tidelock inspect` names: " + e.getMessage()); } }
+        try {
+            inParallel(actors, OPENS_AT_ONCE, Actor::unsubscribe);
+        } catch (TidelockException e) {
+            results.noteError("subscribers are left, which `tidelock inspect` names: " + e.getMessage());
+        }
+    }
 
-private Timeline drive(List<Member> members, Results results, @Nullable History history)
+    private Timeline drive(List<Member> members, Results results, @Nullable History history)
             throws InterruptedException {
         Instant start = options.startAt != null
                 ? options.startAt

@@ -1,7 +1,5 @@
 package dev.tidelock.bench;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonGetter;
@@ -9,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -54,9 +54,10 @@ final class Tally {
     }
 
     void noteDigest(String port, String digest) {
-digestsByPort.computeIfAbsent(port, _ -> new HashSet<>()).add(digest); }
+        digestsByPort.computeIfAbsent(port, _ -> new HashSet<>()).add(digest);
+    }
 
-void add(Tally other) {
+    void add(Tally other) {
         puts += other.puts;
         takes += other.takes;
         negotiated += other.negotiated;
@@ -69,8 +70,10 @@ void add(Tally other) {
         wrongReplies += other.wrongReplies;
         strayReplies += other.strayReplies;
         missingReplies += other.missingReplies;
-skippedOffsets += other.skippedOffsets; repeatedOffsets += other.repeatedOffsets; malformedItems += other.malformedItems;
-other.digestsByPort.forEach((port, digests) -> digests.forEach(digest -> noteDigest(port, digest)));
+        skippedOffsets += other.skippedOffsets;
+        repeatedOffsets += other.repeatedOffsets;
+        malformedItems += other.malformedItems;
+        other.digestsByPort.forEach((port, digests) -> digests.forEach(digest -> noteDigest(port, digest)));
         worstClientP99 = Math.max(worstClientP99, other.worstClientP99);
         fewest = Math.min(fewest, other.fewest);
         most = Math.max(most, other.most);

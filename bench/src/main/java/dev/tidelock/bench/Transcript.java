@@ -81,7 +81,9 @@ final class Transcript implements AutoCloseable {
                     && buffers.isEmpty()
                     && !has(
                             connector,
-                            kind -> kind instanceof Primitive.Log || (kind instanceof Primitive.Rules rules && !rules.cells().isEmpty()))) {
+                            kind -> kind instanceof Primitive.Log
+                                    || (kind instanceof Primitive.Rules rules
+                                            && !rules.cells().isEmpty()))) {
                 startedEmpty.add(name);
             }
         });

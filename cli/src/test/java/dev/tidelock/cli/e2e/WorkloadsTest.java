@@ -70,6 +70,20 @@ class WorkloadsTest {
     }
 
     @Test
+    void subscribersGetEveryItemAndAreThenForgotten() {
+        Path workload = Installation.home().resolve("examples/topic/topic.yaml");
+        Path history = cluster.directory().resolve("topic.jsonl");
+        assertClean(cli.ok("bench", workload, "--rate=200", "--warmup=0", "--duration=1s", "--history", history)
+                .json());
+        cli.ok("verify", workload, history, "--fresh");
+        assertThat(cli.ok("inspect", "topic", "--json")
+                        .json()
+                        .at("/buffers/0/log/subscribers")
+                        .asInt(-1))
+                .isZero();
+    }
+
+    @Test
     void verifyKnowsThatTheLastItemOfADrainedRunIsLost() throws IOException {
         Path workload = Files.writeString(cluster.directory().resolve("last.yaml"), """
                 deploy: [{name: last, connector: "%s"}]

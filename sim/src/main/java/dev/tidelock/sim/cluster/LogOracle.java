@@ -104,9 +104,10 @@ final class LogOracle {
         List<LogEntry> entries = taken.get(port.name());
         LogEntry known =
                 entries.isEmpty() ? new LogEntry(0, 0, Value.NULL) : entries.get(random.nextInt(entries.size()));
-        Seek.Target to = Seek.Target.values()[random.nextInt(Seek.Target.values().length)];
+        List<Seek.Target> targets = List.of(Seek.Target.values());
+        Seek.Target to = targets.get(random.nextInt(targets.size()));
         long number = to == Seek.Target.TIME
-                ? Math.max(0, known.epochMillis() + random.nextInt(3) * random.nextInt(-20, 200))
+                ? Math.max(0, known.epochMillis() + (long) random.nextInt(3) * random.nextInt(-20, 200))
                 : known.offset();
         return new Seek(to, number, FILTERS.get(random.nextInt(FILTERS.size())), false);
     }

@@ -1,0 +1,32 @@
+# Logs and subscribers
+
+Before 0.6.0 a taken item was gone. A second reader needed a redeploy and a buffer of its own, and began empty. A `log` keeps each item once, for any number of names.
+[Inside](../docs/internals/logs.md) has the rules.
+
+## Choices
+
+| Question | Choice | Against |
+|---|---|---|
+| Where do the items lie? | In a backlog's chunks, which moves, changes, backups and limits already handle. | A file format of its own would need all four again. |
+| When does a cursor move? | In the take's own record. The outcome is kept until `done`, as at any port, so a subscriber has exactly-once delivery without a commit of its own. | Kafka's consumers save their offsets apart, and get items again after a crash. |
+| When is the envelope made? | As the item enters, on each copy. Takes, feeds and `inspect` then pass stored bytes on. | Wrapping at each take would save about 50 bytes an item, and cost a copy for each subscriber. |
+| What does a laggard do? | It holds writers back, and `status` names it. | Dropping its items would be a silent loss. |
+| And a throwaway name? | It holds nothing, so a killed `take --follow` cannot fill the log. Behind the oldest item it is refused until it seeks. | Moving it on after one refusal would hide the gap from a library that had started that take ahead. |
+| What if a filter fails? | One take is refused in the item's place, and the cursor passes. | A dead letter would concern every subscriber. Stopping would let one bad item fill the log. |
+| What becomes of unacknowledged takes in a seek? | The libraries drop them, and HTTP keeps them unless asked. | A library's reader gets its kept items first, so it would begin with items that it had not sought. |
+
+## What checks it
+
+| Oracle | Judges |
+|---|---|
+| `LogModel`, in `sim/seeds log` and `mixed` | Each step, take, seek and drop of the engine, under its faults, changes and restores |
+| `LogHistory`, in `verify` | That each subscriber's takes follow its seeks without a gap, that all see one item at an offset, and that nothing went early |
+| `Topic`, in `sim/seeds cluster` | A log's history on whole servers, with moves, changes and backups |
+| `faults/exactly_once/subscribers_meet_kills.py` | Real servers under kills |
+| `bench` | One subscriber against the puts, and the others against its bytes |
+
+## Limits
+
+- Libraries before 0.6.0 do not say that a name is throwaway. If such a reader is killed, its name holds items until it is forgotten.
+- `undeploy` counts all kept items as undelivered, even those that every subscriber has taken.
+- A seek over partitions is not atomic. After a refusal some may have moved.
