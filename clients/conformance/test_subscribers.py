@@ -45,7 +45,7 @@ class Subscribers(Case):
 
     @for_each_client
     def test_only_a_log_can_be_sought(self, driver: Driver) -> None:
-        with self.rejects("BAD_REQUEST"):
+        with self.rejects("WRONG_DIRECTION.*not the output of a log"):
             driver.call("seek", port=self.cluster.new_queue()[1], client="a", to="oldest")
 
     def test_a_seek_reaches_each_partition(self) -> None:

@@ -298,9 +298,9 @@ class Tidelock:
     def seek(self, port: str, client: str, to: _subscribers.Target, *, where: str = "") -> list[_subscribers.Position]:
         """Sets the cursor and the filter of a subscriber at a log's port, in each partition.
 
-        `to` is "oldest", "newest", an offset or a time. `where` is CEL over `value`, the item as it was put. It ends the
-        name's sessions and drops what they had not acknowledged, so its next reader begins with the item that was sought.
-        It raises `GONE` if that is no longer kept. Other partitions may then have moved.
+        `to` is "oldest", "newest", an offset or a time. `where` is CEL over `value`, the item as it was put. It ends
+        the name's sessions and drops what they had not acknowledged, so its next reader begins with the item that was
+        sought. It raises `GONE` if that is no longer kept. Other partitions may then have moved.
         """
         return ERRANDS.run(_subscribers.seek(self._connection, port, client, to, where))
 

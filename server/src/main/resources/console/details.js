@@ -89,7 +89,11 @@ async function logDetail(connector, inspection, content, log) {
   return [
     make("h3", "", counted(log.subscribers, "subscriber")),
     ...firstRows("subscribers", log.slowest, LISTED_ITEMS, subscriberRow),
-    make("h3", "", log.oldest === log.next ? `Empty; the next offset is ${log.next}` : `Offsets ${log.oldest} to ${log.next - 1}`),
+    make(
+      "h3",
+      "",
+      log.oldest === log.next ? `Empty; the next offset is ${log.next}` : `Offsets ${log.oldest} to ${log.next - 1}`,
+    ),
     make(
       "div",
       "row",
@@ -104,7 +108,11 @@ async function logDetail(connector, inspection, content, log) {
 
 /** @param {Subscriber} subscriber */
 function subscriberRow({ client, lag, lagMs, throwaway, where, lastFailure }) {
-  const facts = [lag === 0 ? "up to date" : `${counted(lag, "item")} and ${age(lagMs)} behind`, throwaway && "throwaway", where];
+  const facts = [
+    lag === 0 ? "up to date" : `${counted(lag, "item")} and ${age(lagMs)} behind`,
+    throwaway && "throwaway",
+    where,
+  ];
   return make(
     "div",
     "backlog",
