@@ -18,4 +18,4 @@ that inherited a shard had no memory for them all. Neither `status` nor the clie
 and all puts completed. That run kept 4,096 idle lanes at a port, where the first had 1,024.
 
 **The price.** A server admits three eighths as many sessions that do not rest: about 12,000 of gRPC for each GiB of heap.
-One that inherits the shards of two full servers can still turn sessions away until it has handed one on. Python and TypeScript sessions do not rest.
+One that inherits the shards of two full servers can still turn sessions away until it has handed one on.

@@ -86,7 +86,8 @@ class Connecting(Case):
                     self.assertLess(time.monotonic(), gives_up, "a client that gave up looks like one that refused")
                     with self.rejects("UNREACHABLE"):
                         driver.receive()
-                    self.assertEqual(heard, b"PRI" if host == "127.0.0.1" else b"")
+                    preface = b"TID" if driver.language == "java" else b"PRI"
+                    self.assertEqual(heard, preface if host == "127.0.0.1" else b"")
 
     @for_each_client
     def test_an_authority_that_is_no_certificate_is_named(self, driver: Driver) -> None:

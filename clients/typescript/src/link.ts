@@ -118,6 +118,8 @@ function serverOf(opened: Opened): string {
  * A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
  * arrives on its connection. Its leader can say sooner, on another stream, that it hears nothing either.
  *
+ * At a crowded server, the link of an idle session rests: it has no stream until it is needed.
+ *
  * If the leader cannot be reached, another server relays the stream: see `Detour`.
  */
 export class Link {
@@ -139,6 +141,10 @@ export class Link {
   /** Since the last answer. Each began a large put again and may only have stalled, so the next gets longer. */
   #waysLeft = 0;
   #stopped = false;
+  /** Where its stream was, while it rests. */
+  #home = "";
+  /** A client that is sent away may then be awaited, so it must not miss the redirect. */
+  #mayBeAwaited = false;
   #searchTicks = 0;
   #rounds = 0;
   /** Only this server can take its rejection back. The others redirect to it all along. */
@@ -152,6 +158,27 @@ export class Link {
     this.#listener = listener;
     this.#detour = new Detour(servers);
     this.#trouble = new Trouble(open.port ?? "");
+  }
+
+  mayRest(): boolean {
+    const stream = this.#current;
+    const isCalm = stream !== undefined && stream.advisedTicks > 0 && stream.quietTicks < PING_TICKS;
+    return isCalm && this.#feed === undefined && !this.#mayBeAwaited;
+  }
+
+  rest(): void {
+    this.#home = this.#current?.address ?? "";
+    for (const stream of this.#streams) this.#drop(stream);
+    this.#lostLeader = "";
+  }
+
+  rouse(): void {
+    const home = this.#home;
+    if (home === "") return;
+    this.#home = "";
+    // The other copies are asked a round later, unless that server has been failing.
+    this.#searchTicks = 1;
+    if (!this.#ask(home) || this.#servers.isTroubled(home)) this.askNext();
   }
 
   /** The end of any later stream withdraws its requests, unless an earlier one has made them stay. */
@@ -190,6 +217,7 @@ export class Link {
   }
 
   tick(expectsAnswers: boolean): void {
+    if (this.#home !== "") return;
     if (this.#feed?.isReportDue() && this.isWritable()) this.send({});
     const stream = this.#current;
     if (stream !== undefined) {
@@ -409,6 +437,7 @@ export class Link {
     endQuiet(stream, response);
     if (opened) {
       this.#everOpened = true;
+      this.#mayBeAwaited = Boolean(opened.savesRequests);
       stream.server = serverOf(opened);
       // Later streams go on in this generation, and are turned away once another session has opened the name.
       const isPutPort = opened.isPutPort ?? false;
@@ -427,6 +456,7 @@ export class Link {
       if ((answers || !stream.channel.sendsLarge) && this.#detour.tryReturn()) this.#askAgain(this.#detour.relayedTo);
       this.#listener.onResponse(response);
     }
+    this.#mayBeAwaited ||= Boolean(response.nextLeader);
     if (response.nextLeader && !stream.dropped) this.#servers.connectAhead(response.nextLeader);
     if (response.feed && stream === this.#current) this.#switchFeed(response.feed);
     if (response.redirect) {

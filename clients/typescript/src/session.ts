@@ -19,6 +19,8 @@ const EXPIRY_TICKS = 100 / TICK_MS;
 const CLOSE_TICKS = 5_000 / TICK_MS;
 /** Closing waits less for a name, and for puts that it has left uncancelled. */
 const LEAVE_TICKS = 1_000 / TICK_MS;
+/** How long it is idle before its link may rest. */
+const REST_TICKS = 2_000 / TICK_MS;
 const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
 
 export function wrongDirection(port: string, puts: boolean): TidelockError {
@@ -53,6 +55,8 @@ export class Session implements Listener {
   /** Whether `close` has nothing more to say of done. */
   #doneAccountedFor = false;
   #ticks = 0;
+  /** The latest tick at which it needed its link. */
+  #busyAtTick = 0;
   #closingSince: number | undefined;
   /** Where done stays, if closing has left puts uncancelled. */
   #doneAtStop: number | undefined;
@@ -383,7 +387,10 @@ export class Session implements Listener {
       this.#link.withdraw();
     }
     const settled = (this.window.unsettled === 0 || stopped) && !this.#mayForget() && this.#done.isSaved();
-    if (this.failure || this.isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
+    if (this.failure || this.isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) {
+      this.#restOrRouse();
+      return;
+    }
     this.#doneAccountedFor = true;
     this.end(stopped ? this.#closed() : (this.#answers.gapError ?? this.#closed()));
   }
@@ -416,6 +423,18 @@ export class Session implements Listener {
     return request;
   }
 
+  /** A worker's name lasts only while it has a stream. Done must be saved first, since no later leader would hear it. */
+  #restOrRouse(): void {
+    const needsLink = this.window.unsettled > 0 || !this.isOpen || this.#done.isUnsent() || this.settings.ephemeral;
+    if (needsLink) {
+      this.#busyAtTick = this.#ticks;
+      this.#link.rouse();
+    } else if (this.#ticks - this.#busyAtTick >= REST_TICKS && !this.#done.isAwaited() && this.#link.mayRest()) {
+      if (this.#done.isSaved()) this.#link.rest();
+      else this.saveDone().catch(() => {});
+    }
+  }
+
   #tick(): void {
     const ticks = ++this.#ticks;
     if (this.#hasTimeouts && ticks % EXPIRY_TICKS === 0) {
@@ -436,6 +455,7 @@ export class Session implements Listener {
     } else if (ticks - (this.#closingSince ?? ticks) > CLOSE_TICKS) {
       this.end(new TidelockError("CLOSED", `closed before the outcome was known: ${this.#link.trouble()}`));
     } else {
+      this.#restOrRouse();
       this.#link.tick(this.window.unsettled > 0 || !this.isOpen || this.#done.isAwaited());
     }
   }

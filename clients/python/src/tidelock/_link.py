@@ -7,6 +7,8 @@ to those copies ready. Time is counted in ticks of the loop, so a client that wa
 A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
 arrives on its connection. Its leader can say sooner, on another stream, that it hears nothing either.
 
+At a crowded server, the link of an idle session rests: it has no stream until it is needed.
+
 If the leader cannot be reached, another server relays the stream: see `Detour`.
 """
 
@@ -98,6 +100,10 @@ class Link:
         # Since the last answer. Each began a large put again and may only have stalled, so the next gets longer.
         self._ways_left = 0
         self._stopped = False
+        # Where its stream was, while it rests.
+        self._home = ""
+        # A client that is sent away may then be awaited, so it must not miss the redirect.
+        self._may_be_awaited = False
         self._search_ticks = 0
         self._rounds = 0
         self._rejected_since: int | None = None
@@ -110,6 +116,23 @@ class Link:
         """Has the stream ask for requests as soon as it can carry them."""
         if self._current is not None:
             self._current.wake.set()
+
+    def may_rest(self) -> bool:
+        stream = self._current
+        return stream is not None and stream.is_crowded() and self._feed is None and not self._may_be_awaited
+
+    def rest(self) -> None:
+        self._home = self._current.address if self._current else ""
+        self._drop_all_but(None)
+        self._opening.lost_leader = ""
+
+    def rouse(self) -> None:
+        home, self._home = self._home, ""
+        if home:
+            # The other copies are asked a round later, unless that server has been failing.
+            self._search_ticks = 1
+            if not self._ask(home) or self._servers.is_troubled(home):
+                self.ask_next()
 
     def leave(self) -> None:
         """The end of any later stream withdraws its requests, unless an earlier one has made them stay."""
@@ -135,9 +158,10 @@ class Link:
         """Whether ticks that expect no answers would do nothing."""
         if self._feed is not None and self._feed.has_news():
             return False
-        return self._current is not None and self._current.quiet_ticks < PING_TICKS
+        return bool(self._home) or (self._current is not None and self._current.quiet_ticks < PING_TICKS)
 
     def tick(self, expects_answers: bool) -> None:
+        self.rouse()
         if self._feed is not None:
             self._feed.tick()
         stream = self._current
@@ -213,6 +237,7 @@ class Link:
         if stream is self._current:
             self._on_answers(stream, response)
         if response.next_leader and not stream.dropped:
+            self._may_be_awaited = True
             self._servers.connect_ahead(response.next_leader)
         if response.HasField("feed") and stream is self._current:
             self._switch_feed(response.feed)
@@ -279,6 +304,7 @@ class Link:
 
     def _on_opened(self, stream: Stream, opened: wire.Opened) -> None:
         self._ever_opened = True
+        self._may_be_awaited = opened.saves_requests
         stream.fallbacks = set(opened.fallbacks)
         stream.channel.brings_items |= not opened.is_put_port
         # Later streams go on in this generation, and are turned away once another session has opened the name.

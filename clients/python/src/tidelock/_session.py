@@ -6,6 +6,7 @@ Closing cancels what waits, then saves `done`, forgets the client, or leaves a n
 """
 
 import asyncio
+import concurrent.futures
 import contextlib
 import copy
 import time
@@ -35,6 +36,8 @@ _CLOSE_TICKS = ticks(5)
 # Closing waits less for a name, and for puts that it has left uncancelled.
 _LEAVE_TICKS = ticks(1)
 _MAX_BACK_OFF_TICKS = ticks(0.2)
+# How long it is idle before its link may rest.
+_REST_SECONDS = 2
 # The largest put that is left to an errand without waiting for it.
 _ERRAND_BYTES = 16 << 10
 
@@ -113,6 +116,7 @@ class Session:
         self._link = Link(servers, opening, self)
         # An idle session gets no ticks, so that it costs nothing.
         self._ticking = True
+        self._resting: asyncio.TimerHandle | None = None
         servers.ticker.add(self._tick)
         self._link.ask_next()
 
@@ -481,6 +485,9 @@ class Session:
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
             finished = finished and not self.putters.backlog and not self._is_leaving()
             self._done_accounted_for |= finished
+            needs_link = not finished and (self.window.unsettled > 0 or not self.is_open() or self._done.is_unsent())
+        if needs_link:
+            self._link.rouse()
         self._link.wake()
         self._deliver()
         if finished:
@@ -496,11 +503,29 @@ class Session:
         busy = self._flush_due or self._has_timeouts or self.window.unsettled > 0 or not self.is_open()
         return not (busy or self._done.waiters or self._done.is_unsent()) and self._link.is_calm()
 
+    def _rest_later(self) -> None:
+        """A worker's name lasts only while it has a stream."""
+        if self._resting is not None:
+            self._resting.cancel()
+        if self._link.may_rest() and not self.options.ephemeral:
+            self._resting = self._loop.call_later(_REST_SECONDS, self._rest)
+
+    def _rest(self) -> None:
+        """Its done must be saved first, since no later leader would hear it."""
+        with self.lock:
+            if self._ticking or not self._link.may_rest():
+                return
+            if not self._done.is_saved():
+                self.save_done(concurrent.futures.Future[None]())
+                return
+        self._link.rest()
+
     def _tick(self) -> None:
         with self.lock:
             if self.failure is not None or self._is_idle():
                 self._ticking = False
                 self.servers.ticker.remove(self._tick)
+                self._rest_later()
                 return
             self._ticks += 1
             if self._has_timeouts and self._ticks % _EXPIRY_TICKS == 0:

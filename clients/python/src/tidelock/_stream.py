@@ -67,6 +67,9 @@ class Stream:
         self._grace_ticks = max(0, self._advised_ticks if self.quiet_ticks >= PING_TICKS else self._grace_ticks - 1)
         self.quiet_ticks, self.still_ticks, self.grace_left = 0, 0, self._grace_ticks
 
+    def is_crowded(self) -> bool:
+        return self._advised_ticks > 0
+
     def stayed_quiet(self) -> None:
         moved, self._responses = self._responses != self.channel.responses, self.channel.responses
         self.still_ticks = 1 if moved else self.still_ticks + 1
