@@ -40,7 +40,7 @@ final class Actor {
     private @Nullable Subscriber subscriber;
 
     /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
-    Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster) {
+    Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster, int networkThread) {
         this.member = member;
         String plain = runName + "-" + member.number();
         name = partitionsByName == 0
@@ -51,7 +51,7 @@ final class Actor {
                                 == member.port().partition())
                         .findFirst()
                         .orElseThrow();
-        connection = Tidelock.connect(cluster);
+        connection = Tidelock.connect(cluster, networkThread);
         thread = connection.executor();
         putPort = member.putPort();
         this.cluster = cluster;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -215,20 +216,29 @@ final class ClientPlan {
         if (groups.size() < parts) {
             groups = group(here, Member::number);
         }
+        return deal(groups, parts).get(part - 1);
+    }
+
+    /** Shares one process's clients among its threads. */
+    List<List<Member>> threads(List<Member> own, int threads) {
+        return deal(group(own, Member::number), threads);
+    }
+
+    /** The heaviest group that is left goes to the lightest hand. */
+    private List<List<Member>> deal(List<List<Member>> groups, int hands) {
         double[] work = work();
-        Function<List<Member>, Double> weight = group ->
+        ToDoubleFunction<List<Member>> weight = group ->
                 group.stream().mapToDouble(member -> work[member.number()]).sum();
-        groups.sort(Comparator.comparing(weight).reversed());
-        List<Double> loads = new ArrayList<>(Collections.nCopies(parts, 0.0));
-        List<Member> mine = new ArrayList<>();
+        groups.sort(Comparator.comparingDouble(weight).reversed());
+        List<Double> loads = new ArrayList<>(Collections.nCopies(hands, 0.0));
+        List<List<Member>> dealt =
+                Stream.<List<Member>>generate(ArrayList::new).limit(hands).toList();
         for (List<Member> group : groups) {
             int lightest = loads.indexOf(Collections.min(loads));
-            loads.set(lightest, loads.get(lightest) + weight.apply(group));
-            if (lightest == part - 1) {
-                mine.addAll(group);
-            }
+            loads.set(lightest, loads.get(lightest) + weight.applyAsDouble(group));
+            dealt.get(lightest).addAll(group);
         }
-        return mine;
+        return dealt;
     }
 
     /** What each client is expected to cost its process, by number, in takes a second. */

@@ -25,8 +25,10 @@ final class Keys {
     /** Where its keys stand among all, busiest first. Null if it has all. */
     private final int @Nullable [] ranks;
 
-    /** The running sum of their weights, if they are skewed. */
-    private final double[] sums;
+    private final double weight;
+
+    /** Null unless they are skewed. */
+    private final @Nullable AliasTable draws;
 
     private final Map<Integer, List<Keys>> divisions = new HashMap<>();
 
@@ -39,11 +41,18 @@ final class Keys {
         this.first = first;
         this.zipf = zipf;
         this.ranks = ranks;
-        sums = zipf == null ? new double[0] : new double[size()];
-        for (int place = 0; zipf != null && place < sums.length; place++) {
-            sums[place] = (place == 0 ? 0 : sums[place - 1]) + Math.pow(rank(place) + 1, -zipf);
+        if (zipf == null) {
+            weight = size();
+            draws = null;
+        } else {
+            double[] weights = IntStream.range(0, size())
+                    .mapToDouble(place -> Math.pow(rank(place) + 1, -zipf))
+                    .toArray();
+            weight = Arrays.stream(weights).sum();
+            draws = new AliasTable(
+                    IntStream.range(0, size()).map(place -> key(rank(place))).toArray(), weights);
         }
-        share = ranks == null ? 1 : weight() / wholeWeight;
+        share = ranks == null ? 1 : weight / wholeWeight;
     }
 
     boolean areDrawn() {
@@ -56,11 +65,7 @@ final class Keys {
 
     /** The key of the item with that number. */
     int next(long number, SplittableRandom random) {
-        if (zipf == null) {
-            return key(rank((int) (number % size())));
-        }
-        int found = Arrays.binarySearch(sums, random.nextDouble() * weight());
-        return key(rank(Math.min(found < 0 ? -found - 1 : found, sums.length - 1)));
+        return draws == null ? key(rank((int) (number % size()))) : draws.draw(random);
     }
 
     private List<Keys> divide(int partitions) {
@@ -71,16 +76,12 @@ final class Keys {
             members.get(KeyHash.partition(KeyHash.of(key(rank)), partitions)).add(rank);
         }
         return members.stream()
-                .map(own -> new Keys(count, first, zipf, own.build().toArray(), weight()))
+                .map(own -> new Keys(count, first, zipf, own.build().toArray(), weight))
                 .toList();
     }
 
     private int size() {
         return ranks == null ? count : ranks.length;
-    }
-
-    private double weight() {
-        return sums.length == 0 ? size() : sums[sums.length - 1];
     }
 
     private int rank(int place) {

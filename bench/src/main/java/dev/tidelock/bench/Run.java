@@ -8,6 +8,7 @@ import dev.tidelock.bench.Results.Setting;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Seek;
+import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import java.time.Duration;
 import java.time.Instant;
@@ -157,6 +158,13 @@ final class Run {
         Duration timeout = options.cluster.connectTimeout();
         ClusterOptions patient = options.cluster.withConnectTimeout(
                 timeout.compareTo(MIN_OPEN_TIMEOUT) > 0 ? timeout : MIN_OPEN_TIMEOUT);
+        Map<Integer, Integer> threads = new HashMap<>();
+        List<List<Member>> dealt = results.clientPlan.threads(members, Tidelock.networkThreads());
+        for (int thread = 0; thread < dealt.size(); thread++) {
+            for (Member member : dealt.get(thread)) {
+                threads.put(member.number(), thread);
+            }
+        }
         for (Member member : members) {
             List<String> addresses = Stream.concat(
                             status.addressesFor(member.site(), member.number()).stream(),
@@ -167,7 +175,8 @@ final class Run {
             boolean byName =
                     deployment.division() != null && deployment.division().key() == null;
             int partitionsByName = byName ? results.clientPlan.partitionCount(deployment.name()) : 0;
-            actors.add(new Actor(member, runName, partitionsByName, patient.withAddresses(addresses)));
+            int thread = threads.getOrDefault(member.number(), 0);
+            actors.add(new Actor(member, runName, partitionsByName, patient.withAddresses(addresses), thread));
             results.checker(member.port().connector());
         }
         subscribe(results);

@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -35,7 +36,7 @@ final class Loop {
 
     private static final String THREAD_NAME = "tidelock-client";
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int THREADS =
+    static final int THREADS =
             Integer.getInteger("tidelock.client.threads", Math.min(CORES, Math.max(8, Math.min(16, CORES * 3 / 8))));
     private static final int CROWD_PER_THREAD = 150;
     private static final AtomicInteger ALL_TICKERS = new AtomicInteger();
@@ -59,6 +60,10 @@ final class Loop {
 
     static Loop next() {
         return LOOPS.computeIfAbsent(GROUP.next(), Loop::new);
+    }
+
+    static Loop at(int index) {
+        return LOOPS.computeIfAbsent((EventLoop) Iterables.get(GROUP, index), Loop::new);
     }
 
     private static boolean isCrowded() {

@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.keys.BackingArray;
 import dev.tidelock.keys.Routing;
 import java.util.Collection;
 import java.util.List;
@@ -60,7 +61,7 @@ final class Partitions {
         if (routing == null || routing.by() == Routing.By.WRITER) {
             return all.get(0).index;
         }
-        int index = routing.partitionOf(options.client(), value.toByteArray(), value.opaque());
+        int index = routing.partitionOf(options.client(), BackingArray.of(value.bytes()), value.opaque());
         if (index == Routing.NO_KEY) {
             throw new TidelockException(Code.BAD_REQUEST, "not sent to " + port + ": " + routing.whyNoKey());
         }

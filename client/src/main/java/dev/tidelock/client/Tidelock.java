@@ -30,8 +30,8 @@ public final class Tidelock implements AutoCloseable {
     private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-    private Tidelock(ClusterOptions options) {
-        servers = new Servers(options, Loop.next());
+    private Tidelock(ClusterOptions options, Loop loop) {
+        servers = new Servers(options, loop);
     }
 
     /** Finds the cluster as {@link ClusterOptions#fromEnvironment()} does. */
@@ -45,7 +45,19 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public static Tidelock connect(ClusterOptions options) {
-        return new Tidelock(options);
+        return new Tidelock(options, Loop.next());
+    }
+
+    /**
+     * Connections get the network threads in turn. This one gets the thread that you choose, below {@link #networkThreads}, so that you
+     * can keep busy ones apart.
+     */
+    public static Tidelock connect(ClusterOptions options, int thread) {
+        return new Tidelock(options, Loop.at(thread));
+    }
+
+    public static int networkThreads() {
+        return Loop.THREADS;
     }
 
     /** Opens {@code CONNECTOR/PORT} under a throwaway name. */

@@ -1,4 +1,4 @@
-package dev.tidelock.model;
+package dev.tidelock.keys;
 
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
@@ -8,12 +8,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Gets {@link Value} the array behind a {@link ByteString}, which protobuf shows only to an output. */
-final class BackingArray extends ByteOutput {
+/** Gets the array behind a {@link ByteString}, which protobuf shows only to an output. */
+public final class BackingArray extends ByteOutput {
     private byte @Nullable [] whole;
 
-    /** It is a copy unless the bytes are all of one array. */
-    static byte[] of(ByteString bytes) {
+    private BackingArray() {}
+
+    /** It is a copy unless the bytes are all of one array, so it must not be changed. */
+    public static byte[] of(ByteString bytes) {
         var seen = new BackingArray();
         try {
             UnsafeByteOperations.unsafeWriteTo(bytes, seen);
