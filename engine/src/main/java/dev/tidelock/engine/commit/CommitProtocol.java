@@ -57,7 +57,7 @@ public final class CommitProtocol {
         for (Messages.Share share : prepare.getSharesList()) {
             if (relay.endsHere(share.getRouteList())) {
                 boolean votesLast = prepare.getSharesCount() == 1;
-                participant.prepare(Wire.roundId(region, prepare.getRound()), share, Wire.items(prepare), votesLast);
+                participant.prepare(Wire.roundId(region, prepare.getRound()), share, prepare.getCargo(), votesLast);
             }
         }
         relay.forward(prepare);

@@ -2,6 +2,7 @@ package dev.tidelock.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.end.VoteTiming;
 import com.google.common.primitives.Longs;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
@@ -381,10 +382,12 @@ public final class Coordinator {
     }
 
     private void announce(Round round) {
+        List<List<Integer>> routes = new ArrayList<>(round.shares.size());
+        round.shares.forEach(piece -> routes.add(piece.route));
         decisions.announce(
                 round.id,
                 round.prefix,
-                round.shares.stream().map(piece -> piece.route).toList(),
+                routes,
                 round.mayDefer && !round.earlyParticipants.isEmpty() ? round.bytes : 0);
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
@@ -537,15 +540,19 @@ public final class Coordinator {
         }
         for (Round round : undecided.values()) {
             long ageNanos = context.nowNanos - round.askedNanos;
-            if (round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
+            boolean late = false;
+            boolean overdue = false;
+            for (Piece piece : round.yetToVote) {
+                late |= piece.votes.isLate(ageNanos);
+                overdue |= piece.votes.isOverdue(ageNanos, context.nowNanos);
+            }
+            if (late) {
                 looks.letOthersGo(round);
             }
-            boolean overdue =
-                    round.yetToVote.stream().anyMatch(piece -> piece.votes.isOverdue(ageNanos, context.nowNanos));
             if (overdue && round.boundEarly) {
                 cut(round, 0);
             }
-            if (isHopeless(round)) {
+            if (ageNanos > VoteTiming.SOONEST_GIVE_UP_NANOS && isHopeless(round)) {
                 cut(round, 0);
             } else if (round.reservesRoom && overdue) {
                 context.count(Counter.OVERDUE_ROUNDS);

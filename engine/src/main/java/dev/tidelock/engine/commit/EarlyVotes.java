@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Piece;
@@ -49,8 +50,12 @@ final class EarlyVotes {
     /** To be called after the round's commit is written, so that both are in one record. */
     void saveCopies(Round round, List<Hold> committed) {
         for (Piece piece : round.earlyParticipants.keySet()) {
-            List<Hold> planned =
-                    committed.stream().filter(hold -> hold.end().piece == piece).toList();
+            List<Hold> planned = new ArrayList<>(committed.size());
+            for (Hold hold : committed) {
+                if (hold.end().piece == piece) {
+                    planned.add(hold);
+                }
+            }
             ByteString binding = round.bindings.get(piece);
             List<Effect.Held> copy =
                     binding == null ? Runs.saved(planned) : Binding.decode(binding, Runs.singles(planned));

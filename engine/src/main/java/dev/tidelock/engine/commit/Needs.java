@@ -7,7 +7,6 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -28,17 +27,18 @@ final class Needs {
     private final Topology topology;
     private final RoundId round;
     private final Chain chain;
-    private final List<Messages.Item> items;
-    private final @Nullable Value[] values;
+
+    /** One object for each item, so that the log has it once however many ends get it. */
+    private final List<Value> items;
+
     private final Map<LiveEnd, Sieve> sieves = new HashMap<>(0);
 
-    Needs(Region region, Topology topology, RoundId round, List<Messages.Item> items) {
+    Needs(Region region, Topology topology, RoundId round, List<Value> items) {
         this.topology = topology;
         this.region = region;
         this.round = round;
         this.chain = Chain.of(round);
         this.items = items;
-        this.values = new Value[items.size()];
     }
 
     /**
@@ -124,11 +124,8 @@ final class Needs {
     }
 
     private List<Value> carriedItems(Messages.Need run) {
-        List<Value> carried = new ArrayList<>(run.getRun());
-        for (int place = 0; place < run.getRun(); place++) {
-            carried.add(Wire.value(items.get(run.getItem() - 1 + place)));
-        }
-        return carried;
+        // A copy, or a share that is in doubt would keep the items of the others alive.
+        return new ArrayList<>(items.subList(run.getItem() - 1, run.getItem() - 1 + run.getRun()));
     }
 
     private boolean admits(LiveEnd end, Messages.Need need) {
@@ -203,12 +200,7 @@ final class Needs {
         return Hold.use(end, lane, step, stepId, lane.item(lane.cursor), need.hasRefusal() ? need.getRefusal() : null);
     }
 
-    /** One object for each item, so that the log has it once however many ends get it. */
     private @Nullable Value value(Messages.Need need) {
-        int index = need.getItem() - 1;
-        if (index >= 0 && values[index] == null) {
-            values[index] = Wire.value(items.get(index));
-        }
-        return index < 0 ? null : values[index];
+        return need.getItem() == 0 ? null : items.get(need.getItem() - 1);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.commit;
 
+import java.util.ArrayList;
+import dev.tidelock.engine.link.Cargo;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -23,7 +25,7 @@ final class OpenPrepare {
     private record Share(Messages.Needs.Builder needs, BitSet items) {}
 
     private final Map<Piece, Share> shares = new LinkedHashMap<>();
-    private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
+    private final List<Value> cargo = new ArrayList<>(0);
 
     /** Of a single step's item, or of the first in a run's list. */
     private final IdentityHashMap<Object, Integer> itemNumbers = new IdentityHashMap<>(2);
@@ -50,13 +52,13 @@ final class OpenPrepare {
 
     Messages.Prepare close(RoundId round, boolean reliesOnBuffers, boolean traced, boolean mayDefer) {
         Messages.Prepare.Builder prepare =
-                Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
+                Messages.Prepare.newBuilder().setCargo(Cargo.encode(cargo));
         shares.forEach((piece, share) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
                 .setReliesOnBuffers(reliesOnBuffers)
                 .setTraced(traced)
                 .setMayDefer(mayDefer)
-                .setNeedsAllItems(share.items.cardinality() == cargo.getItemsCount())
+                .setNeedsAllItems(share.items.cardinality() == cargo.size())
                 .setNeeds(share.needs.build().toByteString())));
         return prepare.setRound(Wire.round(round)).build();
     }
@@ -109,11 +111,11 @@ final class OpenPrepare {
 
     /** Returns the number of the first. */
     private int addItems(List<Value> items) {
-        int first = cargo.getItemsCount() + 1;
+        int first = cargo.size() + 1;
         for (Value item : items) {
             itemBytes += item.size();
-            cargo.addItems(Wire.item(item));
         }
+        cargo.addAll(items);
         return first;
     }
 }

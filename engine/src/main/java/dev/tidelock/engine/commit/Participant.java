@@ -2,6 +2,7 @@ package dev.tidelock.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.link.Cargo;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
@@ -43,7 +44,7 @@ final class Participant {
         final List<Hold> holds = new ArrayList<>();
 
         /** Earlier rounds that hold some of the same ends. Their steps must be applied first. */
-        final Set<RoundId> predecessors = new HashSet<>();
+        final Set<RoundId> predecessors = new HashSet<>(2);
 
         /** Once it has, either this shard has saved the share or the coordinator will with its commit. */
         boolean voted;
@@ -112,17 +113,17 @@ final class Participant {
     }
 
     /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
-    void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
+    void prepare(RoundId round, Messages.Share wanted, ByteString cargo, boolean votesLast) {
         List<Messages.Need> needs = Wire.needs(wanted);
         delayedShares.enter(
-                round, wanted.getReliesOnBuffers(), needs, () -> prepare(round, wanted, needs, items, votesLast));
+                round, wanted.getReliesOnBuffers(), needs, () -> prepare(round, wanted, needs, cargo, votesLast));
     }
 
     private void prepare(
             RoundId round,
             Messages.Share wanted,
             List<Messages.Need> needs,
-            List<Messages.Item> items,
+            ByteString cargo,
             boolean votesLast) {
         if (!region.part.store.isAboveMark(round)) {
             // The question tells a coordinator whose shard has gone back how far it had come.
@@ -134,7 +135,7 @@ final class Participant {
         Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), List.of()), region);
         int prefix = recoveries.containsKey(round.shard())
                 ? 0
-                : holdLongestPrefix(share, new Needs(region, topology, round, items), needs);
+                : holdLongestPrefix(share, new Needs(region, topology, round, Cargo.decode(cargo)), needs);
         if (share.holds.isEmpty()) {
             vote(share, prefix, 0, votesLast);
             return;
@@ -367,7 +368,7 @@ final class Participant {
     private boolean tryToResolve(Prepared share) {
         List<Integer> routeBack = share.decisionRoute;
         if (routeBack == null
-                || (share.prefix > 0 && share.predecessors.stream().anyMatch(inDoubt::containsKey))) {
+                || (share.prefix > 0 && followsDoubt(share))) {
             return false;
         }
         RoundId round = share.record.round();
@@ -405,6 +406,15 @@ final class Participant {
             recoveries.values().forEach(PledgeRecovery::askIfReady);
         }
         return true;
+    }
+
+    private boolean followsDoubt(Prepared share) {
+        for (RoundId earlier : share.predecessors) {
+            if (inDoubt.containsKey(earlier)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void resolveRun(Prepared share, List<Hold> holds, Effect.Run run) {
@@ -454,7 +464,7 @@ final class Participant {
     private void narrowOverdueHolds() {
         Set<Chain> overdue = new HashSet<>();
         inDoubt.forEach((round, share) -> {
-            boolean atFront = share.voted && share.predecessors.stream().noneMatch(inDoubt::containsKey);
+            boolean atFront = share.voted && !followsDoubt(share);
             if (atFront && ++share.periodsAtFront >= PATIENT_PERIODS) {
                 overdue.add(Chain.of(round));
             }

@@ -117,7 +117,7 @@ final class Pledges {
      * Returns whether it has gone at once.
      */
     boolean voteEarly(RoundId round, List<Integer> route, List<Hold> holds, Runnable vote) {
-        if (unsavedBytes >= UNSAVED_BYTES || !holds.stream().allMatch(Pledges::isKnownToCoordinator)) {
+        if (unsavedBytes >= UNSAVED_BYTES || !areKnownToCoordinator(holds)) {
             return false;
         }
         List<Pledge> pledges = new ArrayList<>();
@@ -142,10 +142,7 @@ final class Pledges {
     /** Whether a share at one port could be voted for now, with nothing more in the log. */
     boolean covers(RoundId round, List<Hold> holds) {
         Pledge pledge = latest.get(holds.getFirst().end());
-        return pledge != null
-                && pledge.chain.equals(Chain.of(round))
-                && pledge.isSaved()
-                && holds.stream().allMatch(Pledges::isKnownToCoordinator);
+        return pledge != null && pledge.chain.equals(Chain.of(round)) && pledge.isSaved() && areKnownToCoordinator(holds);
     }
 
     /** A share has just been resolved. The pledges that nothing else needs end in the same record. */
@@ -165,9 +162,14 @@ final class Pledges {
         List.copyOf(standing).forEach(Pledge::end);
     }
 
-    /** Whether the coordinator can write down the hold's effect. What a lossy sink does is settled only here. */
-    private static boolean isKnownToCoordinator(Hold hold) {
-        return hold.role() == Hold.Role.USE && hold.end() instanceof PortEnd && !hold.optional();
+    /** Whether the coordinator can write down the holds' effects. What a lossy sink does is settled only here. */
+    private static boolean areKnownToCoordinator(List<Hold> holds) {
+        for (Hold hold : holds) {
+            if (hold.role() != Hold.Role.USE || !(hold.end() instanceof PortEnd) || hold.optional()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** No other coordinator's round holds the port, so a pledge to another can end. */

@@ -143,6 +143,9 @@ final class Precedence {
 
     /** Returns whether any round has lost its precedence. */
     boolean endLate() {
+        if (untilNanos.isEmpty()) {
+            return false;
+        }
         List<Round> late = untilNanos.entrySet().stream()
                 .filter(entry -> context.nowNanos - entry.getValue() > 0)
                 .map(Map.Entry::getKey)

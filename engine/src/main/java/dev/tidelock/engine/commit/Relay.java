@@ -26,6 +26,9 @@ final class Relay {
 
     /** Passes each neighbour the shares that lie behind it. */
     void forward(Messages.Prepare prepare) {
+        if (prepare.getSharesCount() == 1 && endsHere(prepare.getShares(0).getRouteList())) {
+            return;
+        }
         Map<Integer, List<Messages.Share>> byNeighbour = new TreeMap<>();
         for (Messages.Share share : prepare.getSharesList()) {
             if (!endsHere(share.getRouteList())) {
@@ -85,9 +88,14 @@ final class Relay {
 
     /** Items that none of the shares gets are left blank, which keeps the numbers of the others. */
     private static Messages.Prepare narrow(Messages.Prepare prepare, List<Messages.Share> shares) {
-        Messages.Prepare.Builder narrowed = prepare.toBuilder().clearShares().addAllShares(shares);
-        if (shares.stream().anyMatch(Messages.Share::getNeedsAllItems)) {
-            return narrowed.build();
+        Messages.Prepare.Builder narrowed = Messages.Prepare.newBuilder()
+                .setRound(prepare.getRound())
+                .setCargo(prepare.getCargo())
+                .addAllShares(shares);
+        for (Messages.Share share : shares) {
+            if (share.getNeedsAllItems()) {
+                return narrowed.build();
+            }
         }
         List<Messages.Item> items = Wire.items(prepare);
         BitSet needed = new BitSet();

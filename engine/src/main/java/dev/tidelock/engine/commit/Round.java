@@ -149,7 +149,7 @@ public final class Round {
      * @param owed the places that earlier undecided rounds need. Smaller rounds behind those must not take them one by one.
      */
     boolean lacksRoom(Map<LiveEnd, Integer> owed) {
-        return expectedRoom.entrySet().stream()
+        return !expectedRoom.isEmpty() && expectedRoom.entrySet().stream()
                 .anyMatch(need -> need.getKey().free < need.getValue() + owed.getOrDefault(need.getKey(), 0));
     }
 

@@ -16,7 +16,7 @@ public final class VoteTiming {
     private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A lost link ends a round much sooner. This is for a participant that is connected but cannot commit. */
-    private static final long SOONEST_GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
+    public static final long SOONEST_GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** A round is given up after so many times the quickest vote, or the slowest recent one. */
     private static final int GIVE_UP_VOTES = 3;

@@ -72,7 +72,7 @@ final class MirrorEnd extends LiveEnd {
         wanted = offer.getWanted();
         answersQuestions = offer.getHalf();
         if (answersQuestions) {
-            answers = offer.getAnswersMap();
+            answers = offer.getAnswersCount() == 0 ? Map.of() : offer.getAnswersMap();
             answered = offer.getAnswersOrDefault(region.own.shard(), 0) == asked ? asked : answered;
         }
         takesOnlyBacklog = offer.getBacklog() && kind().sink();

@@ -40,6 +40,10 @@ final class Offers {
 
     private static final int BYTES_PER_ENTRY = 24;
 
+    /** A mirror's lane that has run out goes first, since its successor has the same id and may be older. */
+    private static final Comparator<Lane> RUN_OUT_FIRST =
+            Comparator.<Lane, Boolean>comparing(lane -> lane.limit() > lane.position()).thenComparingLong(lane -> lane.since);
+
     private final Negotiation negotiation;
     private final Region region;
     private final Chore send;
@@ -127,10 +131,13 @@ final class Offers {
                 .setComplete(complete)
                 .addAllWithdrawnShards(withdrawn)
                 .addAllHandingOver(handingOver);
-        urgency = complete || !withdrawn.isEmpty() || !handingOver.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
+        boolean isNews = complete || !withdrawn.isEmpty() || !handingOver.isEmpty();
+        urgency = isNews ? Urgency.NOW : Urgency.EVENTUALLY;
         offerBytes = 0;
-        linkHasRoom = hasRoomOnLink(parent)
-                && negotiation.tree.higherNeighbours().stream().allMatch(this::hasRoomOnLink);
+        linkHasRoom = hasRoomOnLink(parent);
+        for (int neighbour : negotiation.tree.higherNeighbours()) {
+            linkHasRoom = linkHasRoom && hasRoomOnLink(neighbour);
+        }
         for (Piece piece : negotiation.subtree.pieces()) {
             if (!piece.offered && parent != Tree.NO_PARENT && hasRoom()) {
                 offer.addSketches(
@@ -152,7 +159,7 @@ final class Offers {
         withdrawn.clear();
         handingOver.clear();
         complete = false;
-        if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
+        if (parent != Tree.NO_PARENT && (isNews || offer.getSketchesCount() > 0 || offer.getEndsCount() > 0)) {
             negotiation.tree.tell();
             region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
             shortcuts.send(offer, urgency);
@@ -221,7 +228,10 @@ final class Offers {
                 hurry(Urgency.NOW);
             }
             end.offeredAnswers = answers;
-            offer.setHalf(true).putAllAnswers(answers);
+            offer.setHalf(true);
+            if (!answers.isEmpty()) {
+                offer.putAllAnswers(answers);
+            }
         }
         end.offeredBacklog = offer.getBacklog();
         if (end.cellRoom() < Integer.MAX_VALUE) {
@@ -257,9 +267,7 @@ final class Offers {
                 offerBytes += content.size();
             }
         }
-        // A mirror's lane that has run out goes first, since its successor has the same id and may be older.
-        end.unreportedLanes.sort(Comparator.<Lane, Boolean>comparing(lane -> lane.limit() > lane.position())
-                .thenComparingLong(lane -> lane.since));
+        end.unreportedLanes.sort(RUN_OUT_FIRST);
         end.unreportedLanes.forEach(lane -> offer.addLanes(describe(lane)));
         offerBytes += BYTES_PER_ENTRY * (1L + end.unreportedLanes.size());
         return offer;

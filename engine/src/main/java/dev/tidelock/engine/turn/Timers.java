@@ -94,6 +94,9 @@ public final class Timers {
     }
 
     private static void start(List<Timer> timers, Queue<Timer> queue, long nowNanos) {
+        if (timers.isEmpty()) {
+            return;
+        }
         for (Timer timer : timers) {
             timer.nanos += nowNanos;
             timer.isStarted = true;
