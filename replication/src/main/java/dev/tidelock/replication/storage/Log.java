@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * old blocks spares fdatasync the file system's journal.
  */
 public final class Log implements Closeable {
-    private static final int MAX_SPARE_SEGMENTS = 16;
+    private static final int USUAL_SPARE_SEGMENTS = 16;
 
     private final Disk disk;
     private final Path directory;
@@ -35,6 +35,7 @@ public final class Log implements Closeable {
     private final ByteBuffer staging = ByteBuffer.allocateDirect(Blocks.TRANSFER_BYTES);
 
     private long firstNeededIndex;
+    private int startedSinceRelease;
     private volatile long nextIndex;
 
     /** Takes over segments that follow one another, and are saved. */
@@ -130,6 +131,7 @@ public final class Log implements Closeable {
     }
 
     private Segment startSegment() throws IOException {
+        startedSinceRelease++;
         boolean reuse = obsoleteSegments() > 0;
         Path path = reuse ? detach(segments.firstEntry().getValue()) : unusedPath();
         Segment segment = Segment.create(disk, path, nextIndex, salts.nextLong());
@@ -166,7 +168,9 @@ public final class Log implements Closeable {
             return;
         }
         firstNeededIndex = index;
-        deleteSpares(MAX_SPARE_SEGMENTS);
+        // As many will be needed until the next snapshot. Deleting them has a busy disk discard their blocks, and find new ones.
+        deleteSpares(Math.max(USUAL_SPARE_SEGMENTS, startedSinceRelease));
+        startedSinceRelease = 0;
     }
 
     /** Deletes the files that hold only released entries. */

@@ -139,6 +139,23 @@ class LogTest {
     }
 
     @Test
+    void itKeepsAsManyFilesAsItFilledSinceTheLastSnapshot() throws IOException {
+        try (Log log = open(false)) {
+            for (Entry entry : entries(1, 600)) {
+                log.append(List.of(entry));
+            }
+            int filled = MoreFiles.listFiles(folder.resolve("data/log")).size();
+            release(log, 600);
+            assertThat(filled).isGreaterThan(25);
+            assertThat(MoreFiles.listFiles(folder.resolve("data/log"))).hasSize(filled);
+
+            log.append(entries(601, 602));
+            release(log, 602);
+            assertThat(MoreFiles.listFiles(folder.resolve("data/log"))).hasSize(17);
+        }
+    }
+
+    @Test
     void aTailCutAtAnyByteLeavesTheWholeEntriesBeforeIt() throws IOException {
         open(false).close();
         byte[] beforeTheWrites = Files.readAllBytes(outline());
