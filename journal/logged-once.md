@@ -63,3 +63,29 @@ The first version bounded deferred shares only at the coordinator, at 16 MiB. `M
 |---|---|
 | `sim/seeds straight`, 4,500 seeds | None fails. 39,251 shares were deferred: 17,331 skipped, 21,238 logged late, and the rest lost with their leaders. |
 | `mixed`, 1,500; `polled`, 1,000 | One `polled` seed fails, and does so without these changes too. 1,513 shares were deferred. |
+| `engine`, 3,000; `straight`, 1,000; `polled`, 3,000; `calm`, 5,000; `mixed`, 1,000; `timed`, `keyed` and `folded`, 750 | One `straight` seed fails, with no cut in its connector. |
+
+Those two seeds showed older bugs: [a false refusal](bugs/held-put-is-judged-as-any-item.md), and [a take that waited for good](bugs/first-item-stays-on-disk.md).
+
+## What was tried next
+
+**A cheap path for single steps.** With one put in a turn, a `clearance` step costs its three engines 7 to 8 times an uncut one, and allocates 43.6 KB against 5.1.
+A frame already carries all that two shards have to say in a turn, so there is little to gain by joining rounds. A third of the time goes to building and parsing nested messages, and no method of ours has 2%.
+
+Writing the cargo by hand, and taking streams and maps off the paths of every round, gave these figures. Each is one run of `benchmarks/engine` on busy cores, where times differ by a fifth between repeats and allocation does not.
+
+| Connector, puts in a turn | Turns, µs a put | Allocated in turns, bytes |
+|---|---|---|
+| `clearance`, 1 | 55.6 to 49.8 | 43,588 to 39,681 |
+| `clearance`, 64 | 5.6 to 4.8 | 4,452 to 4,083 |
+| `gate`, 1 | 39.9 to 31.5 | 23,053 to 20,747 |
+
+Flat encodings of notices, offers and needs would take off about a further quarter. They were not built: they need a second codec beside the generated one for as long as level 2 is served.
+
+**Halves that followers swap** were rejected by arithmetic. With feeds, a hot `manifest`'s leader and each of its followers already send an item twice. Swapping would make that once for the leader and 2.5 times for each follower,
+and add a hop between the followers to every commit. It would help only the coordinator of a hot cut connector, from four times to three. Partitions divide that uplink with no such hop.
+
+**Spare segments.** Under overload kept outcomes grow, and with them the snapshots and the log between two. All but 16 of its segments were then deleted and made anew each time, and overloaded runs showed the disk discarding
+for up to a third of the time. A log now keeps as many as it has just filled. The gain was not measured by itself.
+
+**Are 1,024 places too few across a cut?** Not in simulated time. `clearance` kept up with 20,000 puts a second at round trips of 20 to 120 ms, and with a shard that stood still for 300 ms in every 500. No round was aborted.

@@ -2,7 +2,6 @@ package dev.tidelock.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.engine.end.VoteTiming;
 import com.google.common.primitives.Longs;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
@@ -10,6 +9,7 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Runs;
+import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -385,10 +385,7 @@ public final class Coordinator {
         List<List<Integer>> routes = new ArrayList<>(round.shares.size());
         round.shares.forEach(piece -> routes.add(piece.route));
         decisions.announce(
-                round.id,
-                round.prefix,
-                routes,
-                round.mayDefer && !round.earlyParticipants.isEmpty() ? round.bytes : 0);
+                round.id, round.prefix, routes, round.mayDefer && !round.earlyParticipants.isEmpty() ? round.bytes : 0);
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
         }

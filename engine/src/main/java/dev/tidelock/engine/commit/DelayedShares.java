@@ -49,7 +49,8 @@ final class DelayedShares {
                 end.needRefused();
             }
         }
-        if (awaited.isEmpty() && (shares.isEmpty() || shares.stream().noneMatch(share -> share.round.shard() == round.shard()))) {
+        if (awaited.isEmpty()
+                && (shares.isEmpty() || shares.stream().noneMatch(share -> share.round.shard() == round.shard()))) {
             prepare.run();
         } else {
             shares.add(new Share(round, awaited, prepare));

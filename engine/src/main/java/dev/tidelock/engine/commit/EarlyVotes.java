@@ -1,6 +1,5 @@
 package dev.tidelock.engine.commit;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Piece;
@@ -11,6 +10,7 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.RoundId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

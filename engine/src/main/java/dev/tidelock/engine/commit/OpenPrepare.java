@@ -1,17 +1,17 @@
 package dev.tidelock.engine.commit;
 
-import java.util.ArrayList;
-import dev.tidelock.engine.link.Cargo;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.link.Cargo;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -51,8 +51,7 @@ final class OpenPrepare {
     }
 
     Messages.Prepare close(RoundId round, boolean reliesOnBuffers, boolean traced, boolean mayDefer) {
-        Messages.Prepare.Builder prepare =
-                Messages.Prepare.newBuilder().setCargo(Cargo.encode(cargo));
+        Messages.Prepare.Builder prepare = Messages.Prepare.newBuilder().setCargo(Cargo.encode(cargo));
         shares.forEach((piece, share) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
                 .setReliesOnBuffers(reliesOnBuffers)

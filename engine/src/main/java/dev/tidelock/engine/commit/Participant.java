@@ -2,7 +2,6 @@ package dev.tidelock.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.engine.link.Cargo;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
@@ -11,6 +10,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Runs;
+import dev.tidelock.engine.link.Cargo;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
@@ -120,11 +120,7 @@ final class Participant {
     }
 
     private void prepare(
-            RoundId round,
-            Messages.Share wanted,
-            List<Messages.Need> needs,
-            ByteString cargo,
-            boolean votesLast) {
+            RoundId round, Messages.Share wanted, List<Messages.Need> needs, ByteString cargo, boolean votesLast) {
         if (!region.part.store.isAboveMark(round)) {
             // The question tells a coordinator whose shard has gone back how far it had come.
             relay.askCoordinator(
@@ -367,8 +363,7 @@ final class Participant {
 
     private boolean tryToResolve(Prepared share) {
         List<Integer> routeBack = share.decisionRoute;
-        if (routeBack == null
-                || (share.prefix > 0 && followsDoubt(share))) {
+        if (routeBack == null || (share.prefix > 0 && followsDoubt(share))) {
             return false;
         }
         RoundId round = share.record.round();

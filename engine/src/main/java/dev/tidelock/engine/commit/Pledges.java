@@ -142,7 +142,10 @@ final class Pledges {
     /** Whether a share at one port could be voted for now, with nothing more in the log. */
     boolean covers(RoundId round, List<Hold> holds) {
         Pledge pledge = latest.get(holds.getFirst().end());
-        return pledge != null && pledge.chain.equals(Chain.of(round)) && pledge.isSaved() && areKnownToCoordinator(holds);
+        return pledge != null
+                && pledge.chain.equals(Chain.of(round))
+                && pledge.isSaved()
+                && areKnownToCoordinator(holds);
     }
 
     /** A share has just been resolved. The pledges that nothing else needs end in the same record. */

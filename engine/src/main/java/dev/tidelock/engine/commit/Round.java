@@ -149,8 +149,9 @@ public final class Round {
      * @param owed the places that earlier undecided rounds need. Smaller rounds behind those must not take them one by one.
      */
     boolean lacksRoom(Map<LiveEnd, Integer> owed) {
-        return !expectedRoom.isEmpty() && expectedRoom.entrySet().stream()
-                .anyMatch(need -> need.getKey().free < need.getValue() + owed.getOrDefault(need.getKey(), 0));
+        return !expectedRoom.isEmpty()
+                && expectedRoom.entrySet().stream()
+                        .anyMatch(need -> need.getKey().free < need.getValue() + owed.getOrDefault(need.getKey(), 0));
     }
 
     /** Of the values for other shards' ends and for this one's. */

@@ -127,6 +127,11 @@ public abstract class Region {
     /** Whether a search for a step goes on outside the turns. */
     protected abstract boolean isSearching();
 
+    /** Whether a step may be waiting for its turn, and so fire later with no change at any end. */
+    protected boolean holdsStepsBack() {
+        return false;
+    }
+
     /** Decides and plans what it can. */
     protected abstract void run();
 
@@ -221,7 +226,13 @@ public abstract class Region {
 
     /** Whether it has looked for steps since its ends last changed, and saw all that they hold. */
     public boolean hasNoStep() {
-        return !isCut() && part.isRunning() && !run.isQueued() && !isSearching() && !isResting() && !awaitsDisk();
+        return !isCut()
+                && part.isRunning()
+                && !run.isQueued()
+                && !isSearching()
+                && !isResting()
+                && !awaitsDisk()
+                && !holdsStepsBack();
     }
 
     /** Runs the work once, when an end may be able to take part in a step that it could not before. */

@@ -126,6 +126,11 @@ public final class Negotiation {
         }
     }
 
+    /** For a rival that is on its way back, or for an older request's patience. */
+    public boolean holdsStepsBack() {
+        return !absentRivals.isEmpty() || (view != null && (view.attempts.areUnderWay() || !view.waits.isIdle()));
+    }
+
     boolean isPlanning() {
         return region.part.isRunning() && introductions.areOver();
     }

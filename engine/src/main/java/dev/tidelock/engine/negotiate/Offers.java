@@ -41,8 +41,9 @@ final class Offers {
     private static final int BYTES_PER_ENTRY = 24;
 
     /** A mirror's lane that has run out goes first, since its successor has the same id and may be older. */
-    private static final Comparator<Lane> RUN_OUT_FIRST =
-            Comparator.<Lane, Boolean>comparing(lane -> lane.limit() > lane.position()).thenComparingLong(lane -> lane.since);
+    private static final Comparator<Lane> RUN_OUT_FIRST = Comparator.<Lane, Boolean>comparing(
+                    lane -> lane.limit() > lane.position())
+            .thenComparingLong(lane -> lane.since);
 
     private final Negotiation negotiation;
     private final Region region;

@@ -168,6 +168,11 @@ sealed class AssembledRegion extends Region implements Topology permits ServedRe
     }
 
     @Override
+    protected boolean holdsStepsBack() {
+        return negotiation != null && negotiation.holdsStepsBack();
+    }
+
+    @Override
     protected void run() {
         if (isDormant()
                 && !(own.ends.getFirst().hasSupply() && own.ends.getLast().hasSupply())) {

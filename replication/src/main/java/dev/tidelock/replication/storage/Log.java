@@ -168,7 +168,8 @@ public final class Log implements Closeable {
             return;
         }
         firstNeededIndex = index;
-        // As many will be needed until the next snapshot. Deleting them has a busy disk discard their blocks, and find new ones.
+        // As many will be needed until the next snapshot. Deleting them has a busy disk discard their blocks, and find
+        // new ones.
         deleteSpares(Math.max(USUAL_SPARE_SEGMENTS, startedSinceRelease));
         startedSinceRelease = 0;
     }

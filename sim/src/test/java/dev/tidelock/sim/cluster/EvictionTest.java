@@ -125,6 +125,28 @@ class EvictionTest {
         }
     }
 
+    @Test
+    void aFirstItemIsReadAgainForAStepThatWaitedForAnOlderReader() throws IOException {
+        Shard shard = new Shard("(in, gate, out) { fifo1(in, m) syncdrain(m, gate) sync(m, out) }", "");
+        shard.fill(List.of(shard.cluster.open("in")), items(1, MEBIBYTE));
+        shard.cluster.open("out", "old").take();
+        shard.run(200);
+        shard.cluster.open("out", "young").take();
+        shard.run(3000);
+        shard.restart();
+
+        Service young = shard.cluster.open("out", "young");
+        young.take();
+        shard.cluster.open("gate").put(Service.item(0));
+        shard.run(50);
+        shard.cluster.host(0).engine.admin().limitMemory(MEBIBYTE, 0);
+        shard.run(50);
+        assertThat(young.completions()).isZero();
+        shard.run(3000);
+
+        assertThat(young.completions()).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
