@@ -46,5 +46,5 @@ A new leader does not know which came first, and settles all stored results firs
 
 ## Knowing a reply
 
-A caller knows a reply by its request's `seq`, which goes on across restarts of its name, so it needs no ids of its own. The Java library holds its session's lock until the call is listed.
+A caller knows a reply by its request's `seq` and `session`, so it needs no ids of its own. The `seq` alone [was not enough](bugs/call-gets-another-reply.md). The Java library holds its session's lock until the call is listed.
 Python and TypeScript learn the `seq` from the put's outcome, which the reply can overtake. They hold an unknown reply until all earlier calls know their numbers.

@@ -2,13 +2,13 @@
 
 **Found by** an independent model tester (`faults/clients/call_gets_another_reply.py`).
 
-**How it showed.** At a connector with a key, a service put each reply under an id of its own. Two calls got each other's replies.
+**How it showed.** A name asked at two ports that share a mailbox, and a call at the second got the late reply from the first. At a connector with a key, a service put each reply under an id of its own, and two calls got each other's.
 
-**Cause.** Each partition has its own numbers, and the caller took the partition at which a reply came for that of its request.
+**Cause.** A reply was known by its `seq`, but a name has numbers of its own at each port and partition. They also begin anew after `forget`, and go back with a restore.
 
-**Fix.** The request's key, in the stamp that the reply carries, gives the partition. A reply without it is unawaited.
+**Fix.** A stamp has its writer's generation as `session`, which a caller draws at random for each opening at each partition. A reply without it counts only where the server says that no other port stamps.
+A first fix took the partition from the request's key. It left the two ports, which no field of the stamp told apart.
 
-**Still open.** A name also has numbers of its own at each port. If it asks at two that share a mailbox, a late reply from one can be taken for a call at the other (`--way ports`).
-A stamp does not name its port, and numbers cannot skip, so no reply tells the two apart.
+**What remains.** A service that leaves `session` out can still answer a request from before a `forget` or a restore with a `seq` that is in use again.
 
-**Test.** `call_gets_another_reply.py --way partitions`.
+**Test.** `call_gets_another_reply.py`, both ways.

@@ -1,6 +1,7 @@
 import { inDoubt, TidelockError } from "./errors.js";
 import type { CallOptions, Reader, Writer } from "./ports.js";
 import { type Outcome, type Payload, type Taken, toPayload } from "./values.js";
+import { toStepId } from "./wire.js";
 
 /** `setTimeout` fires at once past this. */
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
@@ -9,7 +10,7 @@ const NO_REQUEST = "";
 
 interface Stamp {
   seq?: unknown;
-  value?: unknown;
+  session?: unknown;
 }
 
 export interface CallerOptions {
@@ -37,7 +38,8 @@ export class Caller {
   readonly #writer: Writer;
   readonly #reader: Reader;
   readonly #unawaited: CallerOptions["unawaited"];
-  readonly #spansPartitions: boolean;
+  /** That of a reply which names none. It is empty if such a reply could be to a request made elsewhere. */
+  readonly #impliedSession: string;
   readonly #awaited = new Map<string, (reply: Payload | TidelockError) => void>();
   readonly #taking: Promise<void>;
 
@@ -55,7 +57,10 @@ export class Caller {
     this.#writer = writer;
     this.#reader = reader;
     this.#unawaited = options.unawaited;
-    this.#spansPartitions = writer.partitionIndexes.length > 1;
+    const [first = 0, ...others] = writer.partitionIndexes;
+    const oneConnector = writer.port.split("/")[0] === reader.port.split("/")[0];
+    const alone = others.length === 0 && oneConnector && writer.openedAt(first)?.stampsAlone;
+    this.#impliedSession = alone ? this.#session(first) : "";
     this.#taking = this.#take();
   }
 
@@ -90,7 +95,7 @@ export class Caller {
 
   #awaitReply(put: Outcome, deadline: number): Promise<Payload> {
     if (put.outcome === "refused") throw this.#noReply(put, `was refused: ${put.reason}`);
-    const number = `${this.#spansPartitions ? put.partition : 0} ${put.seq}`;
+    const number = `${this.#session(put.partition)} ${put.seq}`;
     const early = this.#held.get(number);
     if (early) {
       this.#held.delete(number);
@@ -168,16 +173,16 @@ export class Caller {
     if (!this.#failure) this.#reader.acknowledge(taken);
   }
 
-  /** The partition at which a reply comes says nothing, since a service may have put it there. */
+  #session(partition: number): string {
+    return toStepId(this.#writer.openedAt(partition)?.generation ?? 0);
+  }
+
+  /** The session and the seq in the stamp, which is the reply's `job`, as in what leaves a `jobs`, or else the reply. */
   #requestOf(reply: Payload): string {
-    try {
-      const whole = reply.parse() as (Stamp & { job?: Stamp | null }) | null;
-      const stamp = [whole?.job, whole].find((each) => typeof each?.seq === "number");
-      return stamp ? `${this.#spansPartitions ? this.#writer.partitionOf(stamp.value) : 0} ${stamp.seq}` : NO_REQUEST;
-    } catch {
-      // It is opaque, or lacks its request's key.
-      return NO_REQUEST;
-    }
+    const whole = (reply.opaque ? null : reply.parse()) as (Stamp & { job?: Stamp | null }) | null;
+    const stamp = [whole?.job, whole].find((each) => typeof each?.seq === "number");
+    if (!stamp) return NO_REQUEST;
+    return `${typeof stamp.session === "string" ? stamp.session : this.#impliedSession} ${stamp.seq}`;
   }
 
   #noReply(put: Outcome, what: string): NoReplyError {

@@ -12,7 +12,7 @@ import {
   type Unknown,
 } from "./values.js";
 import { Call, type Caller } from "./window.js";
-import { toNumber } from "./wire.js";
+import { type Opened, toNumber } from "./wire.js";
 
 export interface CallOptions {
   /** Without it, the call waits for as long as it takes, through any failover, and is never unknown. */
@@ -129,6 +129,11 @@ export class Writer extends PortSession {
   /** This session at one partition, with that one's numbers. It waits for the partition to open. */
   async partition(index: number): Promise<Writer> {
     return new Writer(await this.partitions.one(index));
+  }
+
+  /** @internal */
+  openedAt(partition: number): Opened | undefined {
+    return this.partitions.get(partition).atOpen;
   }
 
   /** Where a put of the value would go. Throws if it lacks its key. */

@@ -8,15 +8,16 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
 from tidelock._errors import Code, TidelockError, in_doubt
+from tidelock._partitions import Partitions
 from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
 
 if TYPE_CHECKING:
     from tidelock.aio import Reader, Writer
 
 Unawaited = Callable[[Completed], object]
-# A partition and a seq.
-_Number = tuple[int, int]
-_NO_REQUEST = 0, 0
+# The session and the seq in a request's stamp.
+_Number = tuple[str, int]
+_NO_REQUEST = "", 0
 
 
 class NoReplyError(Exception):
@@ -38,12 +39,17 @@ class NoReplyError(Exception):
 class Caller:
     """Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name."""
 
-    def __init__(self, writer: "Writer", reader: "Reader", unawaited: Unawaited | None) -> None:
+    def __init__(self, writer: "Writer", asked: Partitions, reader: "Reader", unawaited: Unawaited | None) -> None:
         self.client = writer.client
         self._writer = writer
         self._reader = reader
         self._unawaited = unawaited
-        self._spans_partitions = len(writer.partition_indexes) > 1
+        self._asked = asked
+        # That of a reply which names none. It is empty if such a reply could be to a request made elsewhere.
+        self._implied_session = ""
+        one_connector = writer.port.partition("/")[0] == reader.port.partition("/")[0]
+        if asked.single is not None and asked.single.at_open.stamps_alone and one_connector:
+            self._implied_session = self._session(writer.partition_indexes[0])
         self._awaited: dict[_Number, asyncio.Future[Payload]] = {}
         # A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody
         # awaits is held until all calls that had begun by then know their numbers.
@@ -94,7 +100,7 @@ class Caller:
     def _await_reply(self, put: Outcome, reply: asyncio.Future[Payload]) -> _Number:
         if isinstance(put, Refused):
             raise self._no_reply(put, f"was refused: {put.reason}")
-        number = put.partition if self._spans_partitions else 0, put.seq
+        number = self._session(put.partition), put.seq
         if (early := self._held.pop(number, None)) is not None:
             reply.set_result(early.item)
             self._acknowledge(early)
@@ -147,11 +153,14 @@ class Caller:
         with suppress(TidelockError):
             self._reader.acknowledge(taken)
 
+    def _session(self, partition: int) -> str:
+        return f"{self._asked.get(partition).at_open.generation:x}"
+
     def _request_of(self, reply: Payload) -> _Number:
-        """The partition at which a reply comes says nothing, since a service may have put it there."""
-        with suppress(TidelockError, TypeError, ValueError, RecursionError):
+        with suppress(ValueError, RecursionError):
             if (stamp := _stamp_in(reply.parse())) is not None and (seq := cast(float, stamp["seq"])) % 1 == 0:
-                return self._writer.partition_of(stamp.get("value")) if self._spans_partitions else 0, int(seq)
+                session = stamp.get("session")
+                return session if isinstance(session, str) else self._implied_session, int(seq)
         return _NO_REQUEST
 
     def _no_reply(self, put: Outcome, what: str) -> NoReplyError:

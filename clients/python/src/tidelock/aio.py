@@ -237,7 +237,8 @@ class Tidelock:
         writer = await self.writer(ask, client)
         try:
             partitions = writer.partition_indexes if writer.partition_count > 1 else None
-            return Caller(writer, await self.reader(reply, client, partitions=partitions), unawaited)
+            reader = await self.reader(reply, client, partitions=partitions)
+            return Caller(writer, writer._partitions, reader, unawaited)
         except BaseException:
             await writer.close()
             raise

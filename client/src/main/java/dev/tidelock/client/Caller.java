@@ -1,7 +1,6 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
-import dev.tidelock.keys.KeyHash;
 import dev.tidelock.keys.KeyPath;
 import java.time.Duration;
 import java.util.List;
@@ -19,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Puts requests to a port behind a {@code stamp}, and takes their replies from a {@code mailbox}, both under one durable name.
  * {@link Tidelock#caller} opens one. Any thread may call, and any number of calls may be under way.
  *
- * <p>A reply is known by its request's {@code seq}: {@code job.seq}, as in what leaves a {@code jobs}, or else {@code seq}. A name's
- * numbers go on after a restart, so a reply to an earlier process is never taken for that of a new call. Each partition has numbers of its
- * own. So where a key picks it, the reply must also have the request's key, in the {@code value} beside that {@code seq}.
+ * <p>A reply is known by the {@code seq} and {@code session} of its request's stamp, which is its {@code job}, as in what leaves a
+ * {@code jobs}, or else the reply itself. The {@code seq} will do where no other port or partition could have given it.
  */
 public final class Caller implements AutoCloseable {
     /** Hears how one call goes, on the connection's network thread, so it must not block. */
@@ -35,21 +33,29 @@ public final class Caller implements AutoCloseable {
         void onFailure(RuntimeException error);
     }
 
-    private record Numbered(int partition, long seq) {}
+    private record Numbered(String session, long seq) {}
 
-    /** Where a reply may have its request's stamp. The key is null if all calls go to one partition. */
-    private record StampPlace(KeyPath seq, @Nullable KeyPath key) {}
+    /** The writer at one partition. */
+    private record Asker(PortWriter writer, String session) {}
 
-    private static final Numbered NO_REQUEST = new Numbered(0, 0);
+    /** Where a reply may have its request's stamp. */
+    private record StampPlace(KeyPath seq, KeyPath session) {}
+
+    private static final List<StampPlace> STAMP_PLACES = Stream.of("job.", "")
+            .map(place -> new StampPlace(KeyPath.of(place + "seq"), KeyPath.of(place + "session")))
+            .toList();
+    private static final Numbered NO_REQUEST = new Numbered("", 0);
 
     private final PortWriter writer;
     private final PortReader reader;
     private final ScheduledExecutorService loop;
     private final Consumer<Outcome.Completed> unawaited;
-    private final boolean spansPartitions;
-    private final List<StampPlace> stampPlaces;
     private final Map<Numbered, Request> awaited = new ConcurrentHashMap<>();
-    private final Map<Integer, PortWriter> byPartition = new ConcurrentHashMap<>();
+    private final Map<Integer, Asker> byPartition = new ConcurrentHashMap<>();
+
+    /** That of a reply which names none. It is empty if such a reply could be to a request made elsewhere. */
+    private volatile String impliedSession = "";
+
     private volatile @Nullable TidelockException failure;
 
     Caller(PortWriter writer, PortReader reader, ScheduledExecutorService loop, Consumer<Outcome.Completed> unawaited) {
@@ -57,20 +63,33 @@ public final class Caller implements AutoCloseable {
         this.reader = reader;
         this.loop = loop;
         this.unawaited = unawaited;
-        this.spansPartitions = writer.partitionIndexes().size() > 1;
-        String field = writer.partitions.field();
-        String key = field.isEmpty() ? "value" : "value." + field;
-        this.stampPlaces = Stream.of("job.", "")
-                .map(place ->
-                        new StampPlace(KeyPath.of(place + "seq"), spansPartitions ? KeyPath.of(place + key) : null))
-                .toList();
     }
 
     void start() {
-        if (!spansPartitions) {
-            byPartition.put(0, writer.partition(writer.partitionIndexes().get(0)));
+        if (writer.partitionIndexes().size() == 1) {
+            Asker only = asker(writer.partitionIndexes().get(0));
+            if (only.writer.partitions.only().atOpen().getStampsAlone()
+                    && connector(writer).equals(connector(reader))) {
+                impliedSession = only.session;
+            }
         }
         reader.subscribe(new Replies());
+    }
+
+    private static String connector(PortSession session) {
+        return session.port().substring(0, session.port().indexOf('/'));
+    }
+
+    /** Waits for that partition to open. */
+    private Asker asker(int partition) {
+        Asker asker = byPartition.get(partition);
+        if (asker == null) {
+            PortWriter own = writer.partition(partition);
+            asker = new Asker(
+                    own, Long.toHexString(own.partitions.only().atOpen().getGeneration()));
+            byPartition.put(partition, asker);
+        }
+        return asker;
     }
 
     public String client() {
@@ -102,18 +121,14 @@ public final class Caller implements AutoCloseable {
 
     /** The cheapest form. Returns the request's {@code seq}. From a listener, call it only while the {@link #requests} have room. */
     public long call(Payload value, @Nullable Duration timeout, Listener listener) {
-        int partition = spansPartitions ? writer.partitionOf(value) : 0;
-        PortWriter own = byPartition.get(partition);
-        if (own == null) {
-            byPartition.putIfAbsent(partition, writer.partition(partition));
-            return call(value, timeout, listener);
-        }
+        Asker asker = asker(writer.partitionOf(value));
+        PortWriter own = asker.writer;
         Request request = new Request(listener);
         requireOpen();
         // The session sends nothing while its lock is held, so the reply cannot come before it is awaited.
         synchronized (own.partitions.only()) {
             long seq = own.put(value, timeout, request);
-            request.number = new Numbered(partition, seq);
+            request.number = new Numbered(asker.session, seq);
             if (seq > 0) {
                 awaited.put(request.number, request);
             }
@@ -181,15 +196,12 @@ public final class Caller implements AutoCloseable {
         awaited.values().forEach(request -> request.fail(error));
     }
 
-    /** The partition at which a reply comes says nothing, since a service may have put it there. */
     private Numbered requestOf(Payload reply) {
         byte[] json = reply.toByteArray();
-        for (StampPlace place : stampPlaces) {
+        for (StampPlace place : STAMP_PLACES) {
             if (place.seq.key(json) instanceof Double seq) {
-                long hash = place.key == null ? 0 : place.key.hash(json);
-                return seq % 1 != 0 || hash == KeyPath.NO_KEY
-                        ? NO_REQUEST
-                        : new Numbered(KeyHash.partition(hash, writer.partitions.count()), seq.longValue());
+                String session = place.session.key(json) instanceof String named ? named : impliedSession;
+                return seq % 1 == 0 ? new Numbered(session, seq.longValue()) : NO_REQUEST;
             }
         }
         return NO_REQUEST;

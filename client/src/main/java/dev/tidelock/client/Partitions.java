@@ -40,11 +40,6 @@ final class Partitions {
         return routing != null;
     }
 
-    /** The dotted path that picks a put's partition, or the empty string. */
-    String field() {
-        return routing == null ? "" : routing.field();
-    }
-
     int count() {
         return routing == null ? 1 : routing.count();
     }

@@ -3,6 +3,7 @@ package dev.tidelock.engine.port;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.Lane;
@@ -198,7 +199,9 @@ public final class ClientLane extends Lane {
         }
         if (put.stamped == null) {
             stampHead = stampHead == null ? Stamped.head(ledger.client()) : stampHead;
-            put.stamped = Stamped.of(stampHead, index, part.timeOfDay.peek(), requireNonNull(put.value));
+            long generation = port.generations.of(this);
+            long session = generation > Opening.FIRST_GENERATION ? generation : Stamped.NO_SESSION;
+            put.stamped = Stamped.of(stampHead, index, session, part.timeOfDay.peek(), requireNonNull(put.value));
         }
         return put.stamped;
     }

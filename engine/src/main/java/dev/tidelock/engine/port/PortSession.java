@@ -693,6 +693,9 @@ public final class PortSession implements Session {
                 if (saves) {
                     listener.savesRequests();
                 }
+                if (port.definition.stampsAlone()) {
+                    listener.stampsAlone();
+                }
                 listener.savedThrough(savedThrough);
                 listener.opened(port.operation(), nextSeq, done);
             });

@@ -146,6 +146,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void stampsAlone() {
+        pass(Caller::stampsAlone);
+    }
+
+    @Override
     public void savedThrough(long seq) {
         pass(listener -> listener.savedThrough(seq));
     }

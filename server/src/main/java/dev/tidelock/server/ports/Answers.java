@@ -60,6 +60,7 @@ final class Answers implements Caller {
     private long doneAwaited;
     private long generation;
     private boolean savesRequests;
+    private boolean stampsAlone;
     private boolean opened;
     private long savedAtOpening;
     private long generationToFollow;
@@ -124,6 +125,11 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void stampsAlone() {
+        stampsAlone = true;
+    }
+
+    @Override
     public void savedThrough(long seq) {
         if (opened) {
             makeRoom(0);
@@ -157,6 +163,7 @@ final class Answers implements Caller {
                         .setNextSeq(nextSeq)
                         .setDone(done)
                         .setSavesRequests(savesRequests)
+                        .setStampsAlone(stampsAlone)
                         .setSavedThrough(Math.max(savedAtOpening, nextSeq - 1))
                         .setGeneration(generation));
         if (soughtOffset >= 0) {

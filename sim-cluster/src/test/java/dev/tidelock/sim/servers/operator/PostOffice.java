@@ -51,10 +51,9 @@ final class PostOffice extends Resident {
     static void prepare() {}
 
     private static Connector shape(String to, String time, int capacity) {
-        String source = """
+        return Treo.compileText("main", """
                 import reo.mailbox; import reo.stamp;
-                main(in, out, unclaimed) { stamp(in, stamped) mailbox<"%s", "%s", %d>(stamped, out, unclaimed) }""";
-        return Treo.compileText("main", source.formatted(to, time, capacity), Map.of());
+                main(in, out, unclaimed) { stamp(in, stamped) mailbox<"%s", "%s", %d>(stamped, out, unclaimed) }""".formatted(to, time, capacity), Map.of());
     }
 
     @Override
