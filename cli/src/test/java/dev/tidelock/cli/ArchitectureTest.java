@@ -206,6 +206,7 @@ class ArchitectureTest {
                         "BufferEnd.backdate",
                         "BufferEnd.oldestAgeMillis",
                         "LiveEnd.letter",
+                        "TimeOfDay.peek",
                         "Table.newSerial");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")
@@ -214,6 +215,7 @@ class ArchitectureTest {
                         "nanos",
                         "epochMillis",
                         "turnNanos",
+                        "streamBytes",
                         "runAside",
                         "suspects",
                         "recovery",

@@ -1,5 +1,9 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.automaton.cel.Expressions;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Where a subscriber of a log is to go on.
  *
@@ -8,6 +12,11 @@ package dev.tidelock.engine;
  * @param acknowledges whether its kept outcomes go, as if it had said {@code done}
  */
 public record Seek(Target to, long number, String where, boolean acknowledges) {
+    /** What is wrong with that filter, in one line. Compiling it is too slow for an engine's or a network's thread. */
+    public static Optional<String> problemOf(String where) {
+        return Expressions.problem(where, List.of(Expressions.ITEM));
+    }
+
     public enum Target {
         OLDEST,
         NEWEST,

@@ -349,7 +349,7 @@ final class Subscribers implements Dispenser, Cursors {
         long cameMillis = items.unloadedAt(first) == null
                 ? LogItems.epochMillis(items.at(first))
                 : items.epochMillisAt(first).orElse(store.newestMillis());
-        return Math.max(0, part.context.epochMillis() - cameMillis);
+        return Math.max(0, part.timeOfDay.peek() - cameMillis);
     }
 
     PartReport.Log report() {

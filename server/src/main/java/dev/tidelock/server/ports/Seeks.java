@@ -1,13 +1,11 @@
 package dev.tidelock.server.ports;
 
 import com.google.common.base.Ascii;
-import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.engine.Seek;
 import dev.tidelock.model.TimesOfDay;
 import dev.tidelock.net.environment.Threads;
 import dev.tidelock.server.api.Failure;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -58,11 +56,9 @@ final class Seeks {
         return where.isEmpty()
                 ? CompletableFuture.completedFuture(where)
                 : CompletableFuture.runAsync(
-                        () -> Expressions.problem(where, List.of(Expressions.ITEM))
-                                .ifPresent(problem -> {
-                                    throw Failure.BAD_REQUEST.because(
-                                            "the filter is not a valid CEL expression: " + problem);
-                                }),
+                        () -> Seek.problemOf(where).ifPresent(problem -> {
+                            throw Failure.BAD_REQUEST.because("the filter is not a valid CEL expression: " + problem);
+                        }),
                         Threads.VIRTUAL);
     }
 }
