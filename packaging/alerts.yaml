@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks. Renew it with `tidelock credentials init`."
+      - alert: TidelockBackupIsOld
+        expr: min(tidelock_backup_age_seconds) > 2 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has finished for two days. Run `tidelock backup`, and see why it had stopped."
       - alert: TidelockDeadLetters
         expr: sum by (connector) (tidelock_dead_letters) > 0
         for: 15m

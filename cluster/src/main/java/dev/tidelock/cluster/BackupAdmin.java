@@ -11,6 +11,9 @@ public interface BackupAdmin {
 
     Backup.Fetched fetch(Backup.Fetch request);
 
+    /** Tells the servers that are in reach. */
+    Backup.Done done(Backup.Done request);
+
     /** Changes nothing if it is refused. Otherwise it ends any restore that was not finished, and refuses deploys from then on. */
     Restore.Begun begin(Restore request);
 

@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDispatcher;
+import dev.tidelock.cluster.admin.LastBackup;
 import dev.tidelock.cluster.admin.Revocations;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -57,6 +58,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a member together. Its pieces are closed in the reverse order of their making. */
@@ -68,6 +70,7 @@ final class RunningMember implements Member {
     private final Copies copies;
     private final Output output;
     private final Gauges gauges;
+    private final LastBackup lastBackup;
     private final WarmUps warmUps;
     private final Reconciler reconciler;
     private final ViewKeeper viewKeeper;
@@ -148,6 +151,7 @@ final class RunningMember implements Member {
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
+        lastBackup = new LastBackup(folder);
         warmUps = new WarmUps(copies, calls, tally);
         ClientLocator clientLocator = new ClientLocator();
         SlowWatch slowWatch = new SlowWatch(transport, folder.disk(), clientLocator.contact());
@@ -187,6 +191,7 @@ final class RunningMember implements Member {
                 .serve(calls);
         new Traces(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
+        lastBackup.serve(calls);
         new Loads(self.id(), copies, view, viewKeeper::refresh).serve(calls);
         new Regrouping(self.id(), copies, view).serve(calls);
         BacklogLimiter.serve(calls, copies);
@@ -318,7 +323,8 @@ final class RunningMember implements Member {
 
     @Override
     public List<Reading> readings(Predicate<String> connectors) {
-        return gauges.readings(connectors);
+        return Stream.concat(gauges.readings(connectors).stream(), lastBackup.readings())
+                .toList();
     }
 
     @Override

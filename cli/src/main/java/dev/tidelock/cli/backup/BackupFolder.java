@@ -1,20 +1,27 @@
 package dev.tidelock.cli.backup;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.model.Json;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -30,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * chunks/3f/3f9a…                        named by the SHA-256 of its content
  * backup-000002-20270108T091500Z-HASH.json   a {@link Manifest}: its number, its time, and the start of its SHA-256
  * finished/backup-000002-…-HASH          empty; it shows that a manifest which is gone was there
+ * lock                                   empty; shared by those who read or add, and held alone to prune
  * </pre>
  *
  * A file gets its name only once it is whole on the disk, a manifest only after all its chunks, and its mark after that.
@@ -39,11 +47,16 @@ public final class BackupFolder {
     private static final Pattern MANIFEST = Pattern.compile("backup-([0-9]{1,18})-\\w+-([0-9a-f]{16})\\.json");
     private static final Pattern CHUNK = Pattern.compile("[0-9a-f]{64}");
     private static final String MARKS = "finished";
+    private static final String LOCK = "lock";
+    private static final String DRAFT = "unfinished-";
     private static final Comparator<Entry> OLDEST_FIRST =
             Comparator.comparingLong(Entry::number).thenComparing(Entry::file);
 
     /** A manifest's file. */
     public record Entry(long number, String hash, Path file) {}
+
+    /** What a pruning has deleted. */
+    public record Pruned(int backups, long bytes) {}
 
     private final Path root;
 
@@ -79,8 +92,7 @@ public final class BackupFolder {
     /** Reads the chunks that are not among {@code sound} yet, and adds them to it. It fails at the first that is damaged. */
     public void verify(Manifest manifest, Set<String> sound, Progress progress)
             throws IOException, InterruptedException {
-        List<String> unread = manifest.shards().stream()
-                .flatMap(state -> Stream.concat(state.chunks().stream(), state.backlog().stream()))
+        List<String> unread = chunksOf(manifest)
                 .distinct()
                 .filter(name -> !sound.contains(name))
                 .toList();
@@ -90,6 +102,68 @@ public final class BackupFolder {
             return bytes;
         });
         sound.addAll(unread);
+    }
+
+    /** Keeps any pruning out until it is closed. One who is about to add a backup needs the lock's file to exist. */
+    public Closeable share(boolean adds) throws IOException {
+        if (adds) {
+            Files.createDirectories(root);
+        }
+        FileChannel channel;
+        try {
+            channel = adds
+                    ? FileChannel.open(root.resolve(LOCK), CREATE, READ, WRITE)
+                    : FileChannel.open(root.resolve(LOCK));
+        } catch (NoSuchFileException _) {
+            return () -> {};
+        }
+        try {
+            var _ = channel.lock(0, Long.MAX_VALUE, true);
+        } catch (IOException _) {
+            // On a file system without locks nobody can prune.
+        }
+        return channel;
+    }
+
+    /**
+     * Deletes all but the newest backups, and every chunk that those do not need. It waits until nobody else uses the folder.
+     * Manifests go before chunks, so a crash leaves only whole backups. It deletes nothing if a manifest that stays is damaged.
+     */
+    public Pruned prune(int keep) throws IOException {
+        try (FileChannel channel = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
+                FileLock _ = channel.lock()) {
+            List<Entry> all = backups();
+            List<Entry> old = all.subList(0, Math.max(0, all.size() - keep));
+            Set<String> needed = new HashSet<>();
+            for (Entry entry : all.subList(old.size(), all.size())) {
+                chunksOf(read(entry)).forEach(needed::add);
+            }
+            for (Entry entry : old) {
+                Files.deleteIfExists(root.resolve(MARKS, MoreFiles.getNameWithoutExtension(entry.file())));
+                Files.delete(entry.file());
+            }
+            sync(root);
+            return new Pruned(old.size(), deleteChunksBut(needed));
+        }
+    }
+
+    private long deleteChunksBut(Set<String> needed) throws IOException {
+        long bytes = 0;
+        for (Path folder : MoreFiles.listFiles(root.resolve("chunks"))) {
+            for (Path file : Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
+                String name = file.getFileName().toString();
+                if (name.startsWith(DRAFT) || (CHUNK.matcher(name).matches() && !needed.contains(name))) {
+                    bytes += Files.size(file);
+                    Files.delete(file);
+                }
+            }
+        }
+        return bytes;
+    }
+
+    private static Stream<String> chunksOf(Manifest manifest) {
+        return manifest.shards().stream()
+                .flatMap(state -> Stream.concat(state.chunks().stream(), state.backlog().stream()));
     }
 
     /** Makes the folder if need be, and returns the number for a backup whose instant is yet to come. */
@@ -180,7 +254,7 @@ public final class BackupFolder {
     }
 
     private static void write(Path file, byte[] content) throws IOException {
-        Path draft = Files.createTempFile(file.getParent(), "unfinished-", ".tmp");
+        Path draft = Files.createTempFile(file.getParent(), DRAFT, ".tmp");
         try {
             Files.write(draft, content);
             sync(draft);

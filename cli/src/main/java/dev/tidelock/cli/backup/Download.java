@@ -1,5 +1,6 @@
 package dev.tidelock.cli.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
@@ -9,6 +10,7 @@ import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.cluster.api.Backup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -48,11 +50,13 @@ public final class Download {
             progress.begin("Capturing the cluster's state", 0);
             Backup.Reply cut = admin.call("backup", new Backup(), Backup.Reply.class);
             String takenAt = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+            Stopwatch sinceCut = Stopwatch.createStarted();
             progress.begin("Saving", 0);
             try {
                 List<Manifest.State> states = transfers.forEach(cut.captures(), capture -> save(cut.id(), capture));
                 var manifest = new Manifest(Manifest.FORMAT, takenAt, cut.formats(), cut.connectors(), states);
                 folder.publish(number, manifest);
+                announce(sinceCut.elapsed());
                 return new Result(number, manifest, sentBytes.get());
             } catch (TidelockException e) {
                 if (e.code() != Code.NOT_FOUND && e.code() != Code.UNREACHABLE) {
@@ -62,6 +66,14 @@ public final class Download {
                     throw Failure.refused("no backup was taken, since servers kept failing: " + e.getMessage());
                 }
             }
+        }
+    }
+
+    private void announce(Duration age) {
+        try {
+            var _ = admin.call("backup-done", new Backup.Done(age.toMillis()), Backup.Done.class);
+        } catch (TidelockException _) {
+            // The backup stands, and the metric errs towards an alert. Servers before 0.6.0 lack the method.
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidelock.cli.backup.Download;
 import dev.tidelock.cli.backup.Manifest;
 import dev.tidelock.cli.backup.Progress;
 import dev.tidelock.client.Tidelock;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,12 +27,19 @@ import picocli.CommandLine.Parameters;
             "Save all connectors as of one instant, while they run.",
             "",
             "  tidelock backup /backups/orders            run it again to add a newer backup",
+            "  tidelock backup /backups/orders --keep 7   and then delete all but the newest seven",
             "  tidelock backup /backups/orders --verify"
         },
         description =
                 "DIR is on this machine. Only what it lacks is sent, and a backup that fails spoils no earlier one.")
 final class BackupCommand implements Callable<Integer> {
-    private record Saved(long backup, String takenAt, List<String> connectors, long bytes, long sentBytes) {}
+    private record Saved(
+            long backup,
+            String takenAt,
+            List<String> connectors,
+            long bytes,
+            long sentBytes,
+            BackupFolder.@Nullable Pruned pruned) {}
 
     /** {@code problem} is null if it can be restored. */
     private record Checked(
@@ -45,6 +53,10 @@ final class BackupCommand implements Callable<Integer> {
     @Option(names = "--verify", description = "Take no backup, and check all those in DIR. Needs no cluster.")
     boolean verify;
 
+    @Option(names = "--keep", paramLabel = "N", description = "Once this backup is saved, delete all but the newest N.")
+    @Nullable
+    Integer keep;
+
     @Mixin
     ClusterOption cluster;
 
@@ -53,27 +65,39 @@ final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (keep != null && (verify || keep < 1)) {
+            throw Failure.badInput(
+                    verify ? "--verify deletes nothing, so it takes no --keep" : "--keep must be at least 1");
+        }
         var folder = new BackupFolder(directory);
         var progress = new Progress();
         try (Slow _ = Slow.showing(progress::describe)) {
-            return verify ? verify(folder, progress) : save(folder, progress);
+            if (!verify) {
+                return save(folder, progress);
+            }
+            try (Closeable _ = folder.share(false)) {
+                return verify(folder, progress);
+            }
         }
     }
 
     private int save(BackupFolder folder, Progress progress) throws IOException, InterruptedException {
         Download.Result result;
-        try (Tidelock connection = cluster.connect()) {
+        try (Tidelock connection = cluster.connect();
+                Closeable _ = folder.share(true)) {
             Output.note("Backing up to " + directory + "...");
             result = new Download(ClusterOption.admin(connection), folder, progress).run();
         }
         Manifest manifest = result.manifest();
+        BackupFolder.Pruned pruned = keep == null ? null : prune(folder, keep, result.number(), progress);
         output.report(
                 new Saved(
                         result.number(),
                         manifest.takenAt(),
                         manifest.connectors(),
                         manifest.bytes(),
-                        result.sentBytes()),
+                        result.sentBytes(),
+                        pruned),
                 () -> Output.line("Saved backup %d: %s as of %s. It has %s, of which %s had to be sent."
                         .formatted(
                                 result.number(),
@@ -82,6 +106,18 @@ final class BackupCommand implements Callable<Integer> {
                                 Progress.size(manifest.bytes()),
                                 Progress.size(result.sentBytes()))));
         return 0;
+    }
+
+    private static BackupFolder.Pruned prune(BackupFolder folder, int keep, long saved, Progress progress) {
+        progress.begin("Pruning, once nobody else uses the folder", 0);
+        try {
+            BackupFolder.Pruned pruned = folder.prune(keep);
+            Output.note("Deleted %s, which frees %s."
+                    .formatted(Output.count(pruned.backups(), "older backup"), Progress.size(pruned.bytes())));
+            return pruned;
+        } catch (Failure | IOException e) {
+            throw Failure.refused("backup " + saved + " is saved, but the pruning stopped: " + e.getMessage());
+        }
     }
 
     private int verify(BackupFolder folder, Progress progress) throws IOException, InterruptedException {

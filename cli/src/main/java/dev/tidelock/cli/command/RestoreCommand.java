@@ -7,6 +7,7 @@ import dev.tidelock.cli.backup.Progress;
 import dev.tidelock.cli.backup.Upload;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.cluster.api.Restore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -64,7 +65,10 @@ final class RestoreCommand implements Callable<Integer> {
         var progress = new Progress();
         try (Slow _ = Slow.showing(progress::describe)) {
             if (directory != null) {
-                restore(new BackupFolder(directory), progress);
+                var folder = new BackupFolder(directory);
+                try (Closeable _ = folder.share(false)) {
+                    restore(folder, progress);
+                }
             } else {
                 var reply = cluster.call("restore-abandon", new Restore.Abandon(), Restore.Abandoned.class);
                 output.report(

@@ -36,6 +36,7 @@ class DownloadTest {
                         case Backup.Read read ->
                             new Backup.Batch(
                                     List.of(), Map.of(), read.batch() == 0 ? List.of(Backup.nameOf(chunk)) : List.of());
+                        case Backup.Done done -> done;
                         case Backup.Fetch fetch -> piece(fetch.offset());
                         default ->
                             new Backup.Reply(

@@ -22,6 +22,7 @@ import java.util.Base64;
 record BackupDispatcher(AdminDispatcher desk, Calls calls, LeaderCalls leaders, ChunkTransfers transfers)
         implements BackupAdmin {
     private static final Duration PIECE_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration NOTE_PATIENCE = Duration.ofSeconds(2);
     private static final Duration STAGE_PATIENCE = Duration.ofMinutes(3);
 
     @Override
@@ -40,6 +41,13 @@ record BackupDispatcher(AdminDispatcher desk, Calls calls, LeaderCalls leaders, 
         Chunks.Piece piece = transfers.fetchPiece(request.shard(), hash, request.offset());
         return new Backup.Fetched(
                 Base64.getEncoder().encodeToString(piece.content().toByteArray()));
+    }
+
+    @Override
+    public Backup.Done done(Backup.Done request) {
+        var _ = calls.answers(
+                desk.fresh().memberIds(), server -> calls.call(server, LastBackup.NOTE, request, NOTE_PATIENCE));
+        return request;
     }
 
     private static HashCode requirePlace(String chunk, int offset) {

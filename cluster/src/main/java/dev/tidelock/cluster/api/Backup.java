@@ -88,6 +88,9 @@ public record Backup() {
     /** Asks for a piece of a chunk of a shard's backlog. */
     public record Fetch(int shard, String chunk, int offset) {}
 
+    /** Says that a backup is whole in its folder, and how long ago it was cut. Only the metrics use that. */
+    public record Done(long ageMs) {}
+
     /** Its content, in base64. */
     public record Fetched(String content) {}
 }

@@ -108,6 +108,7 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("backup", onBackups(Backup.class, BackupAdmin::capture)),
                 Map.entry("backup-read", onBackups(Backup.Read.class, BackupAdmin::read)),
                 Map.entry("backup-fetch", onBackups(Backup.Fetch.class, BackupAdmin::fetch)),
+                Map.entry("backup-done", onBackups(Backup.Done.class, BackupAdmin::done)),
                 Map.entry("restore-begin", onBackups(Restore.class, BackupAdmin::begin)),
                 Map.entry("restore-load", onBackups(Restore.Piece.class, AdminApi::load)),
                 Map.entry("restore-gaps", onBackups(Restore.Gaps.class, BackupAdmin::gaps)),
