@@ -66,10 +66,11 @@ kind: three of the five that were named, and seven more from 0.5.0's pages.
 | `step-ids-repeat` | 17 | `Ledger` |
 | `retried-letters-are-denied` | 35 | The answer of `dead retry` |
 | `restore-forgets-forgotten-names` | 73 | `NameModel` |
-| `repeated-recover-names-nothing` | Not in 138 | |
-| `recovered-cut-never-steps` | Not in 136 | |
-| `deploy-erases-restored-definition` | Not run | |
+| `repeated-recover-names-nothing` | SEEDN | A client's repeat |
+| `recovered-cut-never-steps` | Not in 250 | |
+| `deploy-erases-restored-definition` | Not in 250 | |
 
 The simulator was not blind to this list. `force-erases-kept-takes` and `restore-forgets-forgotten-names` passed their first 60 seeds, so clients came to repeat settled operations, and a backup to follow the audit.
 The race with `--forget`, the kill during `recover`, the second disaster and the trial before a restore were all added with these bugs in mind.
+`repeated-recover-names-nothing` passed 1,000 seeds, since the kill hit the call that only asks for a version. Once it hit the answer, 2 of 200 seeds failed with no bug planted: [the fix was incomplete](bugs/repeated-recover-names-nothing.md).
 `lost-chunk-wedges-catch-up` needs two bad disks, and `forgotten-force-leaves-hollow-queue` a copy of a backlog that lasts. No seed has the first, and neither was planted.

@@ -149,6 +149,11 @@ class RecoverAllTest {
 
             assertThat(recoverAll(cluster).connectors()).containsExactly("yard");
             put(cluster, "yard", 1);
+
+            // A call that had waited for the shard may write the row before the operator has had an answer.
+            cluster.admin().undeploy(new Undeploy("yard", true, false));
+            cluster.deploy("yard", QUEUE);
+            assertThat(recoverAll(cluster).connectors()).containsExactly("yard");
         }
     }
 }

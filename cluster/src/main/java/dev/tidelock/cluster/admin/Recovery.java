@@ -1,13 +1,11 @@
 package dev.tidelock.cluster.admin;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
-import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
@@ -24,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +80,8 @@ final class Recovery {
         Catalog catalog = view.get();
         History history = catalog.history();
         // Also those that have lost nothing, since that rests on disks which nobody can vouch for.
-        List<String> touched = List.copyOf(connectors(
-                catalog,
-                (name, shard) -> reply.shards().contains(shard)
+        List<String> touched = List.copyOf(catalog.deployments()
+                .keptAt((name, shard) -> reply.shards().contains(shard)
                         || history.recoveredAt(shard) > catalog.deployments().stamp(name)));
         if (request.all() && request.confirm() && !touched.isEmpty()) {
             leaders.call(Shard.CATALOG, Controller.MEND, new Mending.Request(touched), MEND_PATIENCE);
@@ -171,12 +167,12 @@ final class Recovery {
                 .filter(RecoveryPlan::lossless)
                 .map(RecoveryPlan::shard)
                 .toList();
-        Set<String> now = connectors(catalog, (_, shard) -> lossy.contains(shard));
+        Set<String> now = catalog.deployments().keptAt((_, shard) -> lossy.contains(shard));
         Set<String> earlier = Sets.difference(
-                connectors(
-                        catalog,
-                        (name, shard) -> (lossless.contains(shard) ? before : history).mayHaveLostAt(shard)
-                                > catalog.deployments().stamp(name)),
+                catalog.deployments()
+                        .keptAt((name, shard) -> history.isDamaged(name)
+                                || (lossless.contains(shard) ? before : history).mayHaveLostAt(shard)
+                                        > catalog.deployments().stamp(name)),
                 now);
         List<String> connectors = List.copyOf(Sets.union(now, earlier));
         String message = done.isEmpty()
@@ -193,17 +189,6 @@ final class Recovery {
                     + " and its connectors. Its files are kept for a later catalog.";
         }
         return new Membership.Recovered(from, shards, connectors, message);
-    }
-
-    /** Those with a part, or with the outcomes that an undeploy has left, on a shard that passes the test. */
-    private static Set<String> connectors(Catalog catalog, BiPredicate<String, Integer> test) {
-        return catalog.deployments().stream()
-                .filter(row -> !row.keepsNothing())
-                .filter(row -> row.layouts().stream()
-                        .flatMap(layout -> layout.shards().stream())
-                        .anyMatch(shard -> test.test(row.name(), shard)))
-                .map(Deployment::name)
-                .collect(ImmutableSet.toImmutableSet());
     }
 
     private List<Integer> unlistedShards() {

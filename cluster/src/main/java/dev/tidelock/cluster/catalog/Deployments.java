@@ -2,6 +2,7 @@ package dev.tidelock.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import dev.tidelock.keys.PartitionNames;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -139,6 +141,17 @@ public final class Deployments {
     /** Every row, those of undeployed names too. It is for work on the whole cluster, such as a backup. */
     public Stream<Deployment> stream() {
         return table.stream();
+    }
+
+    /** The names of those with a part, or with the outcomes that an undeploy has left, on a shard that passes the test. */
+    public Set<String> keptAt(BiPredicate<String, Integer> test) {
+        return stream()
+                .filter(row -> !row.keepsNothing())
+                .filter(row -> row.layouts().stream()
+                        .flatMap(layout -> layout.shards().stream())
+                        .anyMatch(shard -> test.test(row.name(), shard)))
+                .map(Deployment::name)
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     /** The names that have been deployed, and not undeployed. */

@@ -85,6 +85,9 @@ public final class Fact<K extends Comparable<K>, V> {
     /** By shard, the latest of its recoveries that lost nothing. */
     static final Fact<Integer, History.Lossless> LOSSLESS = new Fact<>("lossless", new TypeReference<>() {});
 
+    /** The connectors that were on a shard when a recovery of it may have lost something. */
+    static final Fact<String, Boolean> DAMAGED = new Fact<>("damaged", new TypeReference<>() {});
+
     private final String name;
     private final TypeReference<Table<K, V>> type;
 

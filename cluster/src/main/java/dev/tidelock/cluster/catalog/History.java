@@ -86,6 +86,11 @@ public final class History {
         return known != null && known.recovery() == recoveredAt(shard) ? known.lastLossy() : recoveredAt(shard);
     }
 
+    /** Whether a recovery may have cost the connector something, wherever it is now. Before level 3, none was logged. */
+    public boolean isDamaged(String connector) {
+        return catalog.facts().getOr(Fact.DAMAGED, connector, false);
+    }
+
     /** The latest {@link #recoveredAt} that the shard is known to have logged, or 0. */
     public long resumedAt(int shard) {
         return version(Fact.RESUMED, shard);

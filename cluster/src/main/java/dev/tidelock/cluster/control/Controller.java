@@ -311,6 +311,8 @@ public final class Controller implements Copy.CatalogDuty {
                     edit.noteRecovered(shard.id());
                     if (force.lossless()) {
                         edit.noteLossless(shard.id());
+                    } else {
+                        edit.noteLossy(shard.id());
                     }
                 }
             });

@@ -72,7 +72,9 @@ final class Desk {
         Machine machine = cluster.any();
         CompletableFuture<T> reply = machine.call(server -> request.apply(
                 counted(ClusterAdmin.class, server.member().admin().during(call))));
-        if (killsNextServer && Waiting.done(reply, Duration.ofNanos(patienceNanos))) {
+        if (killsNextServer
+                && Waiting.done(reply, Duration.ofNanos(patienceNanos))
+                && reply.state() == Future.State.SUCCESS) {
             killsNextServer = false;
             machine.kill();
             machine.start();
