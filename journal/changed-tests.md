@@ -479,7 +479,8 @@ No second model had read these when they were made.
 
 ## A limit that only one leader heard of
 
-No second model had read this when it was made.
+A model that did not write this read it, and found it **as strict for the promise**. It excuses a refusal only if the figures that a leader was handed add up to the limit,
+which the oracle already excused when it saw them itself, and for the same 120 ms. The engine's own view plays no part. `noPutIsRefusedBeforeTheConnectorIsAtItsLimit` is unchanged.
 
 | Test | Change |
 |---|---|
@@ -506,9 +507,20 @@ A model that wrote none of these read them. It ran the three that it tightened.
 
 ## Retries that count only on evidence
 
-No second model has read these.
+A model that did not write these read them, and found them **as strict**. The old case with a `lossy` failed a job that no confirming worker had seen, which the promise forbids.
+The new one demands exactly the attempts 1 and 2 and no failure, after more leases than the job has tries. `whereNoTakeEverConfirmed…` keeps the old demand on the same ways.
 
 | Test | Change |
 |---|---|
 | `SilentWorkerTest.butOneThatAChannelDropsCounts` | The way with a `lossy` now demands the opposite, in `oneThatALossyDropsIsGivenAgainForFree`: no worker saw that job. The other ways stay, with two more, and have 3.1 s for 4 s. |
 | The simulator's drain of keyed buffers | Stricter: it fails if nothing leaves them for a minute. |
+
+## Shard ids from 76 million
+
+A model that did not write 8d64e55d read its tests.
+
+| Test | Verdict |
+|---|---|
+| `RepairPlanTest` | Stricter. Of 2,000 starts over 1,990 must differ, where 86 of 100 did. The test that ids count from 1 after a start pinned the bug. |
+| `SetAsideCopiesTest.twoHistoriesFromBeforeTheFirstShardsShareNone` | Stricter for the promise: the two histories may share no id, where the old test only had the loss reported. |
+| `theOlderOfTwoShardsWithOneIdIsReported`, which that replaced | **Its check is lost.** Ids can still meet, by chance or from 0.5.0, and the manual says that `status` then names the displaced shard's connectors. `NamesakesTest` checks only which shard is kept, and the other tests of reports displace none. |
