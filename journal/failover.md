@@ -214,3 +214,17 @@ After a restart during a site's cut, one shard stood for 8 s more (eea563f, on a
 being listed first, and then replayed 60 MB of log while a warm copy stood by. A restarted copy now waits 450 ms before it campaigns, which is longer than a running copy's longest retry.
 Marking pre-votes as cold would spare a whole cluster's restart that wait, but changes the wire format, and was not built. In the two audit runs since, stops and kills in a cut cost at most 1.5 s.
 The stall had also not recurred in runs before the change, so its gain is not shown alone.
+
+## Keeping a writer's limit through a failover
+
+The answers to repeated puts are late, so `Flight` halves its limit just when a backlog has built up. A larger least limit had once cut `hot-cut`'s wait from 651 to 520 ms, in one run.
+[A patch](attempts/flight-kept-through-failover.patch) let those answers shrink nothing. It gained nothing, and was left out.
+
+`hot-cut` at 33,000 on three servers of two cores, in turn, with the busiest killed. Longest wait in ms:
+
+| | 2ea42826 | With the patch |
+|---|---|---|
+| The second of the kill | 549, 594, 614 | 553, 590, 647 |
+| The next | 108, 278, 95 | 278, 338, 352 |
+
+The longest wait is probably that of the first puts, which are in flight already and so are not held back by any limit.

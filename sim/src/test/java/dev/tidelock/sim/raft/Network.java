@@ -75,7 +75,11 @@ final class Network {
         Envelope envelope = Envelope.decode(bytes);
         Link link = link(from, to);
         long now = world.clock.nanos();
-        digest = (31 * digest + now) * 31 + Arrays.hashCode(bytes);
+        // A reason may name a chunk's draft, whose number counts those of all runs in this JVM.
+        int content = envelope.message() instanceof Message.Absent absent
+                ? Long.hashCode(absent.nonce())
+                : Arrays.hashCode(bytes);
+        digest = (31 * digest + now) * 31 + content;
         boolean lost = now < Math.max(link.cutUntilNanos, link.muteUntilNanos)
                 || (world.stormy && world.chance(world.mix.loss));
         world.trace(() -> from + (lost ? " -x " : " -> ") + to + " " + envelope.groupId() + " " + envelope.message());

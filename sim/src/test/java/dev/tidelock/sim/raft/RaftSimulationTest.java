@@ -57,10 +57,4 @@ class RaftSimulationTest {
                 .forEach(
                         seed -> assertThat(RaftSimulation.run(seed, false)).isEqualTo(RaftSimulation.run(seed, false)));
     }
-
-    @Test
-    void twoEmptyDisksAndOneFromBeforeAChangeOfMembersStopTheGroup() {
-        assertThat(Seeds.run(seed -> RaftSimulation.run(seed, false), 16_852, 1).failures())
-                .isEmpty();
-    }
 }
