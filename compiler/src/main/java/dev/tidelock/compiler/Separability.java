@@ -43,6 +43,9 @@ public final class Separability {
 
     private final Map<String, Routing.By> exceptions = new HashMap<>();
 
+    /** The put ports whose items can reach a {@code result}, and are routed by key since they can reach something else too. */
+    private final List<String> strayResults = new ArrayList<>();
+
     /** @param key null for the writer's name */
     public Separability(Connector connector, @Nullable String key) {
         this.connector = connector;
@@ -58,8 +61,14 @@ public final class Separability {
 
     /** In words, the parts that would mean something else in partitions. */
     public List<String> objections() {
-        return connector.channels().stream()
-                .flatMap(channel -> objection(channel).map(text -> text + " (" + channel.origin() + ")").stream())
+        return Stream.concat(
+                        connector.channels().stream()
+                                .flatMap(channel ->
+                                        objection(channel).map(text -> text + " (" + channel.origin() + ")").stream()),
+                        strayResults.stream()
+                                .map(
+                                        port -> "results that are put at " + port
+                                                + " could miss their job's partition, since that port leads elsewhere too, and so is not routed by ticket"))
                 .distinct()
                 .toList();
     }
@@ -86,11 +95,15 @@ public final class Separability {
         }
         ports(Operation.TAKE).forEach(port -> others.add(port.node()));
         ListMultimap<Integer, Integer> back = Multimaps.invertFrom(onward, ArrayListMultimap.create());
-        BitSet onlyToResults = reached(back, results.stream());
-        onlyToResults.andNot(reached(back, others.stream()));
-        ports(Operation.PUT)
-                .filter(port -> onlyToResults.get(port.node()))
-                .forEach(port -> exceptions.put(port.name(), Routing.By.TICKET));
+        BitSet toResults = reached(back, results.stream());
+        BitSet toOthers = reached(back, others.stream());
+        ports(Operation.PUT).filter(port -> toResults.get(port.node())).forEach(port -> {
+            if (toOthers.get(port.node())) {
+                strayResults.add(port.name());
+            } else {
+                exceptions.put(port.name(), Routing.By.TICKET);
+            }
+        });
     }
 
     private Stream<Connector.Port> ports(Operation operation) {

@@ -52,14 +52,14 @@ class SeparabilityTest {
     }
 
     @Test
-    void jobsWithoutAKeyAreSeparableAndTheirResultsFollowTheirTickets() {
+    void resultsFollowTheirTicketsOnlyFromAPortThatLeadsNowhereElse() {
         Separability found = of("""
                 t(in, work, result, both, out, failed) {
                   fifo<4>(result, r) sync(both, r) sync(both, i) sync(in, i)
                   jobs<"", "1s", 2, 9>(i, work, r, out, failed)
                 }""", "id");
 
-        assertThat(found.objections()).isEmpty();
+        assertThat(found.objections()).singleElement().asString().startsWith("results that are put at both ");
         assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("result", Routing.By.TICKET));
     }
 
