@@ -44,6 +44,9 @@ A named seed of `jobs` went another way with the queues, and `verify` rejected i
 could reach `out` behind the finished jobs that a later take had released. Only the order among different keys was wrong. Such a release now waits for the results before it.
 A new leader does not know which came first, and settles all stored results first.
 
+Another seed had an item get into a full queue. Its put had been answered across a cut, and a take made room before the decision arrived. Holding such a queue while any round is undecided would starve the reader of a full queue under a steady stream.
+So a take waits only for the rounds that came before it.
+
 ## Knowing a reply
 
 A caller knows a reply by its request's `seq` and `session`, so it needs no ids of its own. The `seq` alone [was not enough](bugs/call-gets-another-reply.md). The Java library holds its session's lock until the call is listed.

@@ -15,6 +15,11 @@ public abstract class Taker {
     private final OwnEnd port;
     private final Lane lane;
 
+    /** Its takes below this seq have seen the end of every round that was undecided when they came. */
+    private long upToDateLimit;
+
+    private boolean isCatchingUp;
+
     protected Taker(OwnEnd source, OwnEnd port, Lane lane) {
         this.source = source;
         this.port = port;
@@ -41,6 +46,20 @@ public abstract class Taker {
     /** How many of its takes wait. */
     public final long wanted() {
         return lane.free();
+    }
+
+    /** How many of those no undecided round can have come before. If none, it is woken when there are some. */
+    public final long wantedUpToDate() {
+        if (upToDateLimit <= lane.position() && !isCatchingUp) {
+            long limit = lane.position() + wanted();
+            isCatchingUp = true;
+            port.region.whenUpToDate(() -> {
+                isCatchingUp = false;
+                upToDateLimit = limit;
+                wake();
+            });
+        }
+        return Math.clamp(upToDateLimit - lane.position(), 0, wanted());
     }
 
     /** Makes a step for each item. The record has their bytes, unless they were {@linkplain Journal#recall recalled}. */

@@ -57,7 +57,10 @@ final class Mailbox implements Kind, Dispenser {
     /** Those that are to be woken when the inlet is empty. */
     private final Set<Taker> behindInlet = new LinkedHashSet<>();
 
+    private final PromisedItems promised = new PromisedItems();
+
     private int mostWaiting = FEW_TAKERS;
+    private boolean hasAdvanced;
     private boolean isOverdue;
 
     Mailbox(Primitive.Mailbox definition, Table table) {
@@ -84,10 +87,13 @@ final class Mailbox implements Kind, Dispenser {
             behindInlet.add(taker);
             return Supply.COMING;
         }
+        long wanted = queue != null && mayOverflowByRounds(queue) ? taker.wantedUpToDate() : taker.wanted();
+        if (wanted == 0) {
+            return Supply.COMING;
+        }
         List<Entry> entries = queue == null
                 ? List.of()
-                : boxes.front(
-                        queue, (int) Math.min(taker.wanted(), MOST_ITEMS), Math.min(taker.roomBytes(), MOST_BYTES));
+                : boxes.front(queue, (int) Math.min(wanted, MOST_ITEMS), Math.min(taker.roomBytes(), MOST_BYTES));
         if (queue == null || entries.isEmpty()) {
             await(key, taker);
             return queue == null ? Supply.NONE : Supply.COMING;
@@ -99,7 +105,18 @@ final class Mailbox implements Kind, Dispenser {
     }
 
     @Override
+    public void expect(int input, Value item, int change) {
+        if (change > 0) {
+            // One that a new leader finds may be of any age.
+            promised.add(names.of(item), item, hasAdvanced ? table.nowNanos() : Long.MIN_VALUE);
+        } else {
+            promised.remove(names.of(item), item);
+        }
+    }
+
+    @Override
     public long advance() {
+        hasAdvanced = true;
         if (!sort()) {
             return AT_ONCE;
         }
@@ -182,14 +199,18 @@ final class Mailbox implements Kind, Dispenser {
         isOverdue = false;
         while (!oldestFirst.isEmpty() && dueNanos(oldestFirst.first().leastTag()) <= table.nowNanos()) {
             KeyQueue queue = oldestFirst.first();
-            if (mayOverflow(queue) || unclaimed.awaitsSealing() || !boxes.reader.isIdleEnough()) {
+            long untilNanos = mayOverflowByRounds(queue) ? promised.sinceNanos(queue.key) : table.nowNanos();
+            if (mayOverflow(queue)
+                    || dueNanos(queue.leastTag()) > untilNanos
+                    || unclaimed.awaitsSealing()
+                    || !boxes.reader.isIdleEnough()) {
                 isOverdue = true;
                 return table.nowNanos() + SEALING_NANOS;
             }
             if (unclaimed.fillsDisk()) {
                 return table.nowNanos() + SEALING_NANOS;
             }
-            expireFront(queue);
+            expireFront(queue, untilNanos);
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
@@ -197,7 +218,7 @@ final class Mailbox implements Kind, Dispenser {
         return oldestFirst.isEmpty() ? NEVER : dueNanos(oldestFirst.first().leastTag());
     }
 
-    private void expireFront(KeyQueue queue) {
+    private void expireFront(KeyQueue queue, long untilNanos) {
         List<Entry> entries = boxes.front(queue, MOST_ITEMS, MOST_BYTES);
         if (entries.isEmpty()) {
             oldestFirst.remove(queue);
@@ -205,7 +226,7 @@ final class Mailbox implements Kind, Dispenser {
             return;
         }
         int due = 0;
-        while (due < entries.size() && dueNanos(entries.get(due).tag()) <= table.nowNanos()) {
+        while (due < entries.size() && dueNanos(entries.get(due).tag()) <= untilNanos) {
             due++;
         }
         boxes.recall(queue, due);
@@ -236,6 +257,12 @@ final class Mailbox implements Kind, Dispenser {
     /** Whether an item that has yet to be sorted may have found it full. Nothing may then leave it, or that item would get in. */
     private boolean mayOverflow(KeyQueue queue) {
         return inlet.items.size() > 0 && queue.size() + inlet.items.size() > places;
+    }
+
+    /** The same for the item of an undecided round. Only what came or fell due before that round may then leave. */
+    private boolean mayOverflowByRounds(KeyQueue queue) {
+        int coming = promised.count(queue.key);
+        return coming > 0 && queue.size() + inlet.items.size() + coming > places;
     }
 
     private long dueNanos(long tag) {

@@ -61,6 +61,27 @@ final class MailboxTest {
         assertThat(unclaimed.taken).containsExactly(item("bob", 3), item("bob", 0), item("bob", 1));
     }
 
+    @Test
+    void anItemFindsItsNameFullThoughATakeComesBeforeTheDecision() {
+        Lockstep cluster = new Lockstep(
+                mailbox("1h", 1).replace("{ ", "{ sync(in, far) ").replace(">(in,", ">(far,"),
+                "in=0 far=1 out=1 unclaimed=1");
+        cluster.spread(40);
+        Service writer = cluster.open("in");
+        Service ann = cluster.open("out", "ann");
+        Service unclaimed = cluster.open("unclaimed");
+        unclaimed.takeAll(2);
+        writer.put(item("ann", 0));
+        cluster.run(500);
+        writer.put(item("ann", 1));
+        cluster.runUntil(500, () -> writer.completions() == 2);
+        ann.takeAll(2);
+        cluster.run(500);
+
+        assertThat(ann.taken).containsExactly(item("ann", 0));
+        assertThat(unclaimed.taken).containsExactly(item("ann", 1));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"{}", "{\"to\":7}", "{\"to\":\"\"}"})
     void anItemThatNamesNoClientIsRefused(String text) {
