@@ -524,3 +524,12 @@ A model that did not write 8d64e55d read its tests.
 | `RepairPlanTest` | Stricter. Of 2,000 starts over 1,990 must differ, where 86 of 100 did. The test that ids count from 1 after a start pinned the bug. |
 | `SetAsideCopiesTest.twoHistoriesFromBeforeTheFirstShardsShareNone` | Stricter for the promise: the two histories may share no id, where the old test only had the loss reported. |
 | `theOlderOfTwoShardsWithOneIdIsReported`, which that replaced | **Its check is lost.** Ids can still meet, by chance or from 0.5.0, and the manual says that `status` then names the displaced shard's connectors. `NamesakesTest` checks only which shard is kept, and the other tests of reports displace none. |
+
+## Deferred shares
+
+No second model had read these when they were made.
+
+| Test | Change |
+|---|---|
+| The simulator's `Leadership` | It compares no leader with a follower while that leader defers a share, since its state is then ahead of all that it has logged. Later comparisons cover what it logs in their place. |
+| `PledgesTest`'s stalled log | Its reader defers nothing, so the bound of 4 MiB stands as it was. `DeferredSharesTest` has the bound with deferral, which is 16 MiB more. |

@@ -64,6 +64,7 @@ The first version bounded deferred shares only at the coordinator, at 16 MiB. `M
 | `sim/seeds straight`, 4,500 seeds | None fails. 39,251 shares were deferred: 17,331 skipped, 21,238 logged late, and the rest lost with their leaders. |
 | `mixed`, 1,500; `polled`, 1,000 | One `polled` seed fails, and does so without these changes too. 1,513 shares were deferred. |
 | `engine`, 3,000; `straight`, 1,000; `polled`, 3,000; `calm`, 5,000; `mixed`, 1,000; `timed`, `keyed` and `folded`, 750 | One `straight` seed fails, with no cut in its connector. |
+| `hot-cut` at 5,000 on three real servers, with four kills and a restart after each | No violation, and every put answered. New leaders fetched copies from the coordinator. |
 
 Those two seeds showed older bugs: [a false refusal](bugs/held-put-is-judged-as-any-item.md), and [a take that waited for good](bugs/first-item-stays-on-disk.md).
 
