@@ -49,8 +49,11 @@ public final class Ports {
 
     /** Where the port runs, or else keeps outcomes. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
     public CompletableFuture<Route> locate(PortClient client) {
+        // A server that has just started knows the level only once it has found the port.
         return Seeks.isIn(client.open())
-                ? Seeks.check(client.open(), level()).thenCompose(_ -> find(client))
+                ? find(client)
+                        .thenCompose(
+                                route -> Seeks.check(client.open(), level()).thenApply(_ -> route))
                 : find(client);
     }
 
