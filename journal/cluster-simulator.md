@@ -66,7 +66,7 @@ kind: three of the five that were named, and seven more from 0.5.0's pages.
 | `step-ids-repeat` | 17 | `Ledger` |
 | `retried-letters-are-denied` | 35 | The answer of `dead retry` |
 | `restore-forgets-forgotten-names` | 73 | `NameModel` |
-| `repeated-recover-names-nothing` | SEEDN | A client's repeat |
+| `repeated-recover-names-nothing` | 17 | A client's repeat |
 | `recovered-cut-never-steps` | Not in 250 | |
 | `deploy-erases-restored-definition` | Not in 250 | |
 

@@ -9,6 +9,6 @@
 **Fix.** It also takes those that have not changed since the catalog last recorded a recovery of one of their shards.
 
 That was a guess at what the operator had been told. If a waiting deploy or purge wrote the row before the repeat, the repeat named nothing again, which the cluster simulator found.
-So from level 3 on, a recovery logs its connectors' names, and every later `recover` gives them as those of an earlier recovery.
+So a recovery now logs its connectors' names, and every later `recover` gives them as those of an earlier recovery.
 
 **Tests.** `RecoverAllTest.aRepeatNamesAndMendsWhatAnEarlierCallLeft` and `faults/operations/repeated_recover_names_nothing.py`.

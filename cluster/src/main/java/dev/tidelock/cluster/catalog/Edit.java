@@ -216,9 +216,7 @@ public final class Edit {
 
     /** For a recovery that this edit notes. See {@link History#isDamaged}. */
     public void noteLossy(int shard) {
-        if (level() >= Levels.TYPED) {
-            base.deployments().keptAt((_, at) -> at == shard).forEach(name -> set(Fact.DAMAGED, name, true));
-        }
+        base.deployments().keptAt((_, at) -> at == shard).forEach(name -> set(Fact.DAMAGED, name, true));
     }
 
     /** See {@link History#resumedAt}. */

@@ -86,7 +86,7 @@ public final class History {
         return known != null && known.recovery() == recoveredAt(shard) ? known.lastLossy() : recoveredAt(shard);
     }
 
-    /** Whether a recovery may have cost the connector something, wherever it is now. Before level 3, none was logged. */
+    /** Whether a recovery may have cost the connector something, wherever it is now. Release 0.5.0 logged none. */
     public boolean isDamaged(String connector) {
         return catalog.facts().getOr(Fact.DAMAGED, connector, false);
     }

@@ -45,6 +45,8 @@ final class OldSettings {
             new Spelling<>(Fact.HEARD, "reported-", TEXT, LONG),
             new Spelling<>(Fact.RECOVERED, "recovered-", INT, LONG),
             new Spelling<>(Fact.RESUMED, "resumed-", INT, LONG),
+            // Release 0.5.0 keeps these, and reads none.
+            new Spelling<>(Fact.DAMAGED, "damaged ", TEXT, FLAG),
             new Spelling<>(Fact.STOPPED, "stopped", NO_KEY, TEXT),
             new Spelling<>(Fact.FORMER_IDS, "former-ids", NO_KEY, SPACE_BETWEEN),
             new Spelling<>(Fact.RIVAL, "rival-", TEXT, LONG),

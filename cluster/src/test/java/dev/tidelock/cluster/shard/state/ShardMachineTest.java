@@ -21,6 +21,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -39,8 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records may wait in a copy's backlog, and whoever reads the state must still find them all. */
 class ShardMachineTest {
-    private static final Caller DEAF = (Caller)
-            Proxy.newProxyInstance(Caller.class.getClassLoader(), new Class<?>[] {Caller.class}, (_, _, _) -> null);
+    private static final Caller DEAF = (Caller) Proxy.newProxyInstance(
+            Caller.class.getClassLoader(),
+            new Class<?>[] {Caller.class},
+            (self, method, arguments) ->
+                    method.isDefault() ? InvocationHandler.invokeDefault(self, method, arguments) : null);
 
     private final Part part = Planner.plan(
                     "queue",
