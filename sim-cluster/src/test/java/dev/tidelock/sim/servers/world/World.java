@@ -72,9 +72,11 @@ public final class World extends Dice {
     /** The thread still goes on, since it may hold or be next for a lock that all runs share. */
     void noteStrayWake(Thread thread, Runnable stretch) {
         if (strayWake == null) {
-            // Taking its stack wakes it once more.
             strayWake = thread.getName();
-            strayWake = thread.getName() + " at " + List.of(thread.getStackTrace());
+            // Taking its stack wakes it once more. That also needs a lock of the JDK's, which it may hold if runs meet there.
+            if (tracing) {
+                strayWake = thread.getName() + " at " + List.of(thread.getStackTrace());
+            }
         }
         Thread.ofPlatform().daemon().start(stretch);
     }
