@@ -111,6 +111,29 @@ class Partitions(Case):
             reader.call("close")
 
     @for_each_client
+    def test_a_first_take_at_a_log_is_heard_at_every_partition(self, driver: Driver) -> None:
+        asked, late = set(), threading.Event()
+
+        def serve(requests: Iterator[wire.Request], opening: wire.Open) -> Iterator[wire.Response]:
+            # Partition 0 opens only after partition 1 has given its item.
+            if "@0/" in opening.port:
+                late.wait(PATIENCE_SECONDS)
+                time.sleep(0.1)
+            yield wire.Response(opened=wire.Opened(next_seq=1, subscribes=True))
+            for request in requests:
+                answer = wire.Response(done_saved=request.done)
+                for takes in request.takes:
+                    asked.add(opening.port)
+                    answer.completed.add(first_seq=takes.first_seq, steps=[1], values=[b"1"])
+                yield answer
+                if request.takes:
+                    late.set()
+
+        self._stand_in(driver, wire.Partitioning(count=2), serve)
+        self.assertEqual(driver.reader("two/out", client="r").call("fetch")["outcome"], "completed")
+        wait_until("both have been asked", lambda: len(asked) == 2)
+
+    @for_each_client
     def test_a_partition_that_is_down_holds_up_no_other(self, driver: Driver) -> None:
         returned = threading.Event()
         self.addCleanup(returned.set)

@@ -14,6 +14,9 @@ const TIMEOUT: Refused = { outcome: "refused", seq: 0, partition: 0, reason: "ti
  * A take belongs to one partition. A named reader has one at each for every caller, and keeps the surplus for its next
  * callers or its name's next session. Any other has no more takes than callers, which `Rounds` moves about. Either way
  * a caller is refused for its timeout only when every partition has had nothing to give since then.
+ *
+ * At a log, a take subscribes the name at its own partition only. So there a named reader first asks them all, and
+ * hands over no item until they have answered. It waits only briefly for one that is down, and asks that when it opens.
  */
 export class Gathering {
   readonly #sources: Source[];
@@ -23,6 +26,8 @@ export class Gathering {
   /** Those that may have an item which nobody has claimed, in the order of their turns. */
   readonly #stocked = new Set<Source>();
   #failure: TidelockError | undefined;
+  #subscribes = false;
+  #firstCallAtMs = Infinity;
   #advanceDue = false;
   #timer: NodeJS.Timeout | undefined;
 
@@ -38,6 +43,7 @@ export class Gathering {
 
   take(call: Call): void {
     if (this.#failure) throw this.#failure;
+    if (this.#firstCallAtMs === Infinity) this.#firstCallAtMs = performance.now();
     this.#waiting.set(call, undefined);
     this.#handOut();
     this.#advanceSoon();
@@ -51,6 +57,8 @@ export class Gathering {
 
   placeTakes(): void {
     const nowMs = performance.now();
+    for (const source of this.#sources) this.#subscribe(source);
+    if (this.#isSubscribing()) return;
     let [wanting, overdueMs, nextMs] = [0, -Infinity, Infinity];
     for (const [{ deadlineMs }, word] of this.#waiting) {
       if (word) continue;
@@ -74,6 +82,8 @@ export class Gathering {
 
   #onProgress(source: Source): void {
     const { session } = source;
+    this.#subscribes ||= !this.#rounds && Boolean(session.atOpen?.subscribes);
+    this.#subscribe(source);
     this.#stocked.add(source);
     this.#handOut();
     const [longest] = this.#waiting.keys();
@@ -89,7 +99,19 @@ export class Gathering {
     this.#advanceSoon();
   }
 
+  #subscribe(source: Source): void {
+    if (!this.#subscribes || this.#firstCallAtMs === Infinity || source.heardAtMs !== -Infinity) return;
+    const nowMs = performance.now();
+    if (source.takes.size === 0 && source.room(nowMs) > 0) source.take(1, nowMs);
+  }
+
+  #isSubscribing(): boolean {
+    if (!this.#subscribes || this.#failure || performance.now() >= this.#firstCallAtMs + GRACE_MS) return false;
+    return this.#sources.some((source) => source.heardAtMs === -Infinity);
+  }
+
   #handOut(): void {
+    if (this.#isSubscribing()) return;
     for (const source of this.#stocked) {
       const [longest] = this.#waiting.keys();
       if (!longest) return;
@@ -110,13 +132,14 @@ export class Gathering {
 
   #advance(): void {
     this.#advanceDue = false;
+    this.#handOut();
     const nowMs = performance.now();
     for (const [call, word] of this.#waiting) {
       if (!word && nowMs >= call.deadlineMs) this.#judge(call, nowMs);
     }
     // Without taking ahead, a caller stays while a take could bring an item that nobody else would want.
     const takes = this.#rounds ? this.#liveTakes(nowMs) : 0;
-    let timed = false;
+    let timed = this.#waiting.size > 0 && this.#isSubscribing();
     for (const [call, word] of this.#waiting) {
       if (word && this.#waiting.size > takes) this.#tell(call, word);
       else timed ||= this.#rounds !== undefined || call.deadlineMs !== Infinity;

@@ -130,7 +130,7 @@ class Open(_message.Message):
     def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "stamps_alone", "withdrawn"]
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "stamps_alone", "subscribes", "withdrawn"]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FALLBACKS_FIELD_NUMBER: _ClassVar[int]
@@ -144,6 +144,7 @@ class Opened(_message.Message):
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVES_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     STAMPS_ALONE_FIELD_NUMBER: _ClassVar[int]
+    SUBSCRIBES_FIELD_NUMBER: _ClassVar[int]
     WITHDRAWN_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     done: int
@@ -158,8 +159,9 @@ class Opened(_message.Message):
     saved_through: int
     saves_requests: bool
     stamps_alone: bool
+    subscribes: bool
     withdrawn: bool
-    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ..., stamps_alone: bool = ...) -> None: ...
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ..., stamps_alone: bool = ..., subscribes: bool = ...) -> None: ...
 
 class Partitioning(_message.Message):
     __slots__ = ["by", "count", "epoch", "field", "is_put_port"]

@@ -26,6 +26,9 @@ public interface Caller {
     /** Comes just before {@link #opened}, if the port is the only one of its connector that stamps. */
     default void stampsAlone() {}
 
+    /** Comes just before {@link #opened}, if a name's first take at the port makes it a subscriber. */
+    default void subscribes() {}
+
     /**
      * A receipt: each of the client's operations up to that one is saved or settled. One comes just before {@link #opened}, and others
      * as the session's own requests are saved. It no longer covers an operation that is answered as unknown or rejected after it.

@@ -696,6 +696,9 @@ public final class PortSession implements Session {
                 if (port.definition.stampsAlone()) {
                     listener.stampsAlone();
                 }
+                if (port.dispenser != null && port.dispenser.cursors() != null) {
+                    listener.subscribes();
+                }
                 listener.savedThrough(savedThrough);
                 listener.opened(port.operation(), nextSeq, done);
             });

@@ -151,6 +151,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void subscribes() {
+        pass(Caller::subscribes);
+    }
+
+    @Override
     public void savedThrough(long seq) {
         pass(listener -> listener.savedThrough(seq));
     }

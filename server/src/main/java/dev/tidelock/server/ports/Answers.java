@@ -61,6 +61,7 @@ final class Answers implements Caller {
     private long generation;
     private boolean savesRequests;
     private boolean stampsAlone;
+    private boolean subscribes;
     private boolean opened;
     private long savedAtOpening;
     private long generationToFollow;
@@ -130,6 +131,11 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void subscribes() {
+        subscribes = true;
+    }
+
+    @Override
     public void savedThrough(long seq) {
         if (opened) {
             makeRoom(0);
@@ -164,6 +170,7 @@ final class Answers implements Caller {
                         .setDone(done)
                         .setSavesRequests(savesRequests)
                         .setStampsAlone(stampsAlone)
+                        .setSubscribes(subscribes)
                         .setSavedThrough(Math.max(savedAtOpening, nextSeq - 1))
                         .setGeneration(generation));
         if (soughtOffset >= 0) {
