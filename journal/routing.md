@@ -54,3 +54,31 @@ In Java, unnamed writers open on first use. In Python and TypeScript they do not
 One writer's thread gives out at about 400,000 puts a second. So `bench` thins a client's Poisson stream by partition: each partition gets a client of its own, with the keys that belong there and their share of the rate.
 The sum is the same stream, and each part can run on any thread or machine. Each put still goes through the library's routing, so its cost is in the figures.
 What this does not measure is one writer that feeds all partitions. `benchmarks/interfaces` times that.
+
+Processes get whole partitions, the heaviest first. The first weights counted every reader as if it got all of its connector's items, so on 80 machines a process with routers had little to do while others queued.
+The weights now come from the connector's routes. For `keyed` at 1,500,000 over 42 processes, the busiest is planned at 1.17 times the mean.
+Forty-two processes that each deployed all 156 connectors were turned away as busy. Each now deploys only what it drives.
+
+## One hot connector on 32 cores
+
+`benchmarks/cost --workload examples/quaymark/hot-keyed.yaml`, with nine servers at three sites. Each row is one run of 25 s after 20 s of warm-up, without a violation.
+
+| Offered | Data on | Completed | p99, ms | Servers' µs | Load's µs | Busiest thread of the load | Disk, MB/s | Cores lost to the host |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 600,000 | Disk | All | 38 | 17.9 | 9.7 | 60% | 999 | 1.8 |
+| 750,000 | Disk | All | 73 | 15.5 | 8.9 | 70% | 1,240 | 0 |
+| 900,000 | Disk | 825,000 | 13,959 | 15.7 | 10.2 | 79% | 1,418 | 1.7 |
+| 900,000 | Memory | All | 59 | 13.3 | 8.6 | 79% | | 0 |
+| 1,200,000 | Memory | 1,004,000 | 16,908 | 14.0 | 9.2 | 85% | | 0.1 |
+
+Three copies of 512 bytes at 900,000 a second are 1,382 MB/s, and all nine servers share one disk, which gave out at about 1,400. The runs in memory save nothing, and only show what is next in line: the load's threads.
+
+A profile of the load was flat. Three things stood out, and were changed together:
+
+| Was | Share | Now |
+|---|---|---|
+| Clients got the 12 threads in turn. | The busiest had a writer and three readers, and the lightest three readers. | They are dealt out by expected work. |
+| A binary search for each skewed key | 7% of the samples | An alias table |
+| A copy of each item, to find its key | 16% of the allocation | The item's own array |
+
+Finding the key and hashing it were 8% of the samples.
