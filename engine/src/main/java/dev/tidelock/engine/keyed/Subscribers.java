@@ -89,6 +89,7 @@ final class Subscribers implements Dispenser, Cursors {
     private final LogStore store;
     private final Items items;
     private final LogReader reader;
+    private final Where.Desk filters;
     private final Runnable noteCursors;
     private final int face;
     private final Map<String, Subscriber> byName = new LinkedHashMap<>();
@@ -110,6 +111,7 @@ final class Subscribers implements Dispenser, Cursors {
         this.store = requireNonNull(table.store.log);
         this.items = table.queues.getFirst().items;
         this.reader = reader;
+        this.filters = new Where.Desk(part);
         this.noteCursors = noteCursors;
         this.face = table.store.face().index();
         store.cursors().forEach(this::add);
@@ -278,7 +280,7 @@ final class Subscribers implements Dispenser, Cursors {
 
     private Subscriber add(Effect.Subscribe cursor) {
         Subscriber subscriber = new Subscriber(cursor);
-        subscriber.where = cursor.where().isEmpty() ? null : new Where(part, cursor.where());
+        subscriber.where = cursor.where().isEmpty() ? null : new Where(filters, cursor.where());
         byName.put(cursor.client(), subscriber);
         if (cursor.holds()) {
             heldOffsets.add(cursor.offset());
@@ -321,7 +323,12 @@ final class Subscribers implements Dispenser, Cursors {
     public Search search(String client, Seek seek) {
         Search search = new LogSearch(items, store, reader, seek);
         return again -> {
-            String closed = byName.containsKey(client) ? null : whyClosed();
+            Subscriber known = byName.get(client);
+            String closed = known == null
+                    ? whyClosed()
+                    : seek.where().length() > known.cursor.where().length() && table.isFull()
+                            ? "the shard has no memory for a longer filter; forget subscribers that are gone"
+                            : null;
             return closed == null ? search.proceed(again) : new Refused(Problem.TOO_MANY, closed, items.start());
         };
     }

@@ -20,6 +20,8 @@ public final class LogStore {
 
     /** A cursor's objects here and on the leader. */
     private static final int SUBSCRIBER_BYTES = 320;
+    /** Its latest verdicts and its last failure. */
+    private static final int FILTER_BYTES = 1024;
 
     private final Map<String, Effect.Subscribe> cursors = new LinkedHashMap<>();
     private final Items items;
@@ -84,6 +86,7 @@ public final class LogStore {
         return cursor == null
                 ? 0
                 : SUBSCRIBER_BYTES
+                        + (cursor.where().isEmpty() ? 0 : FILTER_BYTES)
                         + 2L * (cursor.client().length() + cursor.where().length());
     }
 }
