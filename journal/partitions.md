@@ -90,3 +90,14 @@ The busiest real server sent 1.6 to 1.9 times the mean, before either change. Pa
 
 A third of the cluster simulator's seeds add a name that is deployed now whole and now in up to three partitions. Its clients guess partitions and follow 421 and 412.
 The model orders every 421, 400 and completed put against the deploys, with a hash of its own. In two of five of those seeds the connector also has a `jobs`, a `join` and a `delay`.
+
+Four planted bugs were run on seeds that all have partitions:
+
+| Planted | Seeds that fail |
+|---|---|
+| No route is checked | 6 of 12 |
+| No generation ends | 4 of 40 |
+| A ticket lacks its partition | 6 of 40 |
+| The partitions are not counted again once they have paused | 0 of 100 at first; 4 of 24 once the audit raced a put with the deploy |
+
+It knew neither retired names nor logs nor readers that take ahead, and each met a [bug](bugs) that other tests found.

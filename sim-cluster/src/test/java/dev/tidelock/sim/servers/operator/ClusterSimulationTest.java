@@ -39,6 +39,7 @@ class ClusterSimulationTest {
                         "partitions are divided anew",
                         "put is sent to its partition",
                         "put lacks its key",
+                        "put wins against a new division",
                         "file is damaged",
                         "leader is killed after a write",
                         "level is raised",

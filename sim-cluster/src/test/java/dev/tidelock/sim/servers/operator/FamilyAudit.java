@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -70,6 +71,7 @@ final class FamilyAudit {
         family.dropLetters();
         family.clients.forEach(RoutingClient::sayDone);
         divideAnew();
+        raceToDivide();
         verdicts.add(() -> {
             family.check();
             return true;
@@ -134,6 +136,23 @@ final class FamilyAudit {
             }
         }
         throw new AssertionError("a partition never gives its items: " + Family.NAME);
+    }
+
+    /** A put that comes while the connector is divided anew refuses that, or fires in the new partitions. */
+    private void raceToDivide() {
+        Division division = allowed(family.anyDivision());
+        var writer = new RoutingClient(stage, family);
+        var put = new CompletableFuture<Optional<Long>>();
+        long delayNanos = world.random.nextLong(3 * world.mix.commitNanos());
+        world.outside.start("last", () -> {
+            world.sleep(delayNanos);
+            put.complete(writer.put(Ledger.IN, TIMEOUT));
+        });
+        boolean refused = family.deploy(division, Shape.FREE, true).isRefused();
+        world.note(refused ? "put wins against a new division" : "new division wins against a put", division);
+        List<Long> items = put.join().stream().toList();
+        writer.requireNoComplaint();
+        require(List.copyOf(empty(family.look().division()).values()).equals(items), "a new division loses " + items);
     }
 
     /** An empty connector must take any division, and then pass an item. */

@@ -72,6 +72,11 @@ public final class Mix {
         hasMailbox = !beginsAtEarlierLevel && (bulky || dice.chance(0.25));
     }
 
+    /** About the longest that a commit takes without faults. */
+    public long commitNanos() {
+        return Duration.ofMillis(2 * linkMillis + diskMillis).toNanos();
+    }
+
     @Override
     public String toString() {
         return "%d servers, %d copies, %d connectors, %d operators, faulty %s, earlier level %s, bulky %s, lateness %s, %s"

@@ -73,7 +73,8 @@ public final class World extends Dice {
     void noteStrayWake(Thread thread, Runnable stretch) {
         if (strayWake == null) {
             strayWake = thread.getName();
-            // Taking its stack wakes it once more. That also needs a lock of the JDK's, which it may hold if runs meet there.
+            // Taking its stack wakes it once more. That also needs a lock of the JDK's, which it may hold if runs meet
+            // there.
             if (tracing) {
                 strayWake = thread.getName() + " at " + List.of(thread.getStackTrace());
             }
