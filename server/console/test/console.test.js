@@ -263,4 +263,21 @@ describe("the console", { timeout: 600_000 }, () => {
       });
     });
   }
+
+  it("shows each subscriber's lag, and pages through a log", async () => {
+    await cluster.deploy("topic", 'import reo.log; topic(in, out) { log<"1h", 100>(in, out) }');
+    const values = Array.from({ length: 30 }, (_, number) => `item ${number}`);
+    await cluster.post("put", { port: "topic/in", client: "w", seq: 1, values });
+    await cluster.post("seek", { port: "topic/out", client: "billing", to: 5 });
+    await cluster.post("seek", { port: "topic/out", client: HOSTILE, to: "newest", where: "value != ''" });
+    await visit(browser, `${cluster.url}/#connector=topic&buffer=in->out`, async (page) => {
+      await page.locator(".backlog", { hasText: /^billing25 items and .* behind$/ }).waitFor();
+      await page.locator(".backlog", { hasText: `${HOSTILE}up to date · value != ''` }).waitFor();
+      await page.getByText('"item 19"').waitFor();
+      assert.equal(await page.getByText('"item 20"').count(), 0);
+      await page.getByRole("button", { name: "Later" }).click();
+      await page.getByText('"item 29"').waitFor();
+      assert.equal(await page.getByText('"item 19"').count(), 0);
+    });
+  });
 });
