@@ -37,7 +37,7 @@ public final class ParkedSessions {
 
     private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(1);
 
-    private static final String SEEKING = "the port is still reading the names of its earlier clients";
+    public static final String SEEKING = "the port is still reading the names of its earlier clients";
 
     private final Context context;
     private final Set<Parked> parked = new LinkedHashSet<>();

@@ -33,6 +33,8 @@ final class ChunkDisk {
     /** The reads that the disk has yet to answer. */
     private final Multiset<Chunk> reading = HashMultiset.create();
 
+    private long readAnsweredNanos = Long.MIN_VALUE;
+
     ChunkDisk(World world, SplittableRandom random, boolean maySeal) {
         this.world = world;
         this.random = random;
@@ -46,6 +48,11 @@ final class ChunkDisk {
                         && reading.contains(sealed.chunk())
                 ? nowNanos - readsBegunNanos.getOrDefault(sealed.chunk(), nowNanos)
                 : 0;
+    }
+
+    /** Whether it has had a read to do at any time since then. */
+    boolean hasReadSince(long nanos) {
+        return !reading.isEmpty() || readAnsweredNanos >= nanos;
     }
 
     ChunkIo connect(Consumer<Runnable> inputs) {
@@ -79,7 +86,10 @@ final class ChunkDisk {
                 reading.add(chunk);
                 answer(
                         "read",
-                        () -> reading.remove(chunk),
+                        () -> {
+                            reading.remove(chunk);
+                            readAnsweredNanos = world.clock.nanos();
+                        },
                         () -> {
                             readsBegunNanos.remove(chunk);
                             loaded.accept(world.chunks.read(chunk));

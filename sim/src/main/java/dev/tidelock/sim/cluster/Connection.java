@@ -10,6 +10,7 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.port.ParkedSessions;
 import dev.tidelock.engine.port.PortSession;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
@@ -270,8 +271,11 @@ final class Connection implements Caller {
     /** A client never ends its own session, however late its earlier attempts to resume arrive. */
     @Override
     public void failed(Problem problem, String message) {
+        // An opening gives up 300 ms after its timeout, and the disk must have kept it waiting through those.
+        boolean byDisk = message.equals(ParkedSessions.SEEKING)
+                && world.disk.hasReadSince(world.clock.nanos() - 300 * Clock.MILLISECOND);
         checkState(
-                problem != Problem.NO_SUCH_PORT || !world.operator.hasKeptPortsOpenSince(madeNanos),
+                problem != Problem.NO_SUCH_PORT || byDisk || !world.operator.hasKeptPortsOpenSince(madeNanos),
                 "a change has turned %s away",
                 name);
         endedNanos = Math.min(endedNanos, world.clock.nanos());
