@@ -30,4 +30,30 @@ its `InternalProtocolNegotiator`, which an upgrade of gRPC may change. `FramedSe
 
 The first run with frames kept only the servers' total. None held.
 
-**Wrong guess:** that the transport limited `tenfold`. Seven or eight cores were idle, and the nine engines' threads were 65 to 86% busy. With shorter queues their batches shrank, and took back part of the gain.
+Two shapes on three servers, one run each, with `TIDELOCK_GRPC_ONLY=1` and without:
+
+| | gRPC | Frames |
+|---|---|---|
+| `hot-keyed` in 512 partitions at 40,000: servers' network threads, µs a put | 70.0 | 49.1 |
+| All of the servers; the load generator | 170.5; 86.4 | 147.8; 66.4 |
+| Packets a put | 2.24 | 2.36 |
+| p50; p99 | 8.8; 30.3 | 8.4; 23.3 |
+| `handoff` at 500: p50; p99 | 1.68; 5.15 | 1.44; 4.22 |
+
+Frames save no packets there. gRPC already wrote a connection's waiting messages together.
+
+## Why `tenfold` still misses 150,000
+
+**Wrong guess:** that the transport limited it. Seven or eight cores were idle, and the nine engines' threads were 65 to 86% busy.
+
+**Second wrong guess:** that those threads did, or that outcomes which wait 2 s for their `done` made the collections long. One run each, with one seed:
+
+| Servers | A lazy `done` | Engines' threads | Collections: count, median | A commit | p50 | p99 | Lost to the host, s |
+|---|---|---|---|---|---|---|---|
+| 9 | 2 s | 60 to 75% | 19, 36 | 16.4 | 64 | 643 | 60 |
+| 9 | 0.5 s | 64 to 79% | 20, 33 | 13.8 | 52 | 212 | 17 |
+| 12 | 0.5 s | 49 to 58% | 25, 39 | 17.0 | 65 | 301 | 41 |
+| 15 | 2 s | Not read | 34, 33 | 15.9 | 55 | 283 | 4 |
+
+Neither change was kept. What they leave unexplained is where to look next: a commit takes 14 to 17 ms over round trips of 4 to 12 with a disk write of 0.4, and a collection takes over 30 ms whatever the server holds.
+The proxy that adds the distances was not measured. In a profile of 15% of the workload, the network threads were a quarter of the servers' time, and over half of that was system calls and sleeping. The engines' share was flat.

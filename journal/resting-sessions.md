@@ -15,7 +15,7 @@ that inherited a shard had no memory for them all. Neither `status` nor the clie
 [The manual](../docs/internals/frames.md#idle-sessions) has the rules. A session at a port that saves requests never rests: if its end crossed a redirect, the port would await it for a lease.
 
 **Result.** `benchmarks/sessions` on 32 cores, one run: 200,000 sessions opened in 8.5 s, each server had about 1,130 streams, and the longest wait at the kill was 188 ms. On four cores of an overloaded machine it was 1,171 ms,
-and all puts completed. That run kept 4,096 idle lanes at a port, where the first had 1,024.
+and all puts completed. That run kept 4,096 idle lanes at a port, where the first had 1,024. In `failover_shuts_sessions_out`, readers that cannot rest fill three heaps of 256 MB, and all 4,043 of a killed server get their items.
 
 **The price.** A server admits three eighths as many sessions that do not rest: about 12,000 of gRPC for each GiB of heap.
 One that inherits the shards of two full servers can still turn sessions away until it has handed one on.

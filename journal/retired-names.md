@@ -26,3 +26,6 @@ with a pin that its session had given up. So its revival writes an empty row.
 
 **Tests.** `RetiredNamesTest` compares 500 names with a map through failovers, restarts, changes, a move and a failing disk. The engine simulator's tiny chunks make every idle lane
 retire at once: 2,000 seeds retired 1,145 names and revived 1,123. `names_at_one_port` has real servers.
+
+**A million.** `benchmarks/sessions --way brief --size 1000000 --heap 1g`, once, on four shared cores: all were served in 388 s, and a neighbour's put waited at most 196 ms. After the leader was killed,
+2,000 of 2,000 repeated puts got 410.
