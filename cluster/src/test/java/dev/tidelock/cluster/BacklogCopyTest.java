@@ -42,27 +42,55 @@ class BacklogCopyTest {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
             fillWithoutC(cluster);
             damageChunks(cluster, "a1");
-            try (var gate = new ChunkGate(cluster, "c1")) {
+            // Before c1 can ask what b1 has saved, or it would become hollow.
+            Path drafts = Path.of("shard-" + cluster.shardLedBy("a1"), "data/snapshots/temp");
+            try (var gate = new ChunkGate(cluster, drafts, "c1")) {
                 gate.hold(_ -> true);
                 cluster.start("c1");
                 gate.awaitWrite();
+                // a1 hears c1 only once b1 has freed it from its promise, and would otherwise resign.
+                Waiting.sleep(Duration.ofSeconds(2));
                 cluster.crash("b1");
-
-                for (int look = 0; look < 10; look++) {
-                    assertThat(cluster.status().unavailable()).isPositive();
-                    Waiting.sleep(Duration.ofMillis(200));
-                }
-                assertThat(cluster.admin().why(new Why("small/in")).toString()).contains("on c1 has fetched");
             }
-            await(
-                    () -> String.valueOf(cluster.shardOf("small", "in").waitingFor()),
-                    words -> words.contains("/chunks/") && words.contains("`recover --all`"));
+            awaitAdviceForChunk(cluster);
+            for (int look = 0; look < 10; look++) {
+                assertThat(cluster.status().unavailable()).isPositive();
+                Waiting.sleep(Duration.ofMillis(200));
+            }
+            assertThat(cluster.admin().why(new Why("small/in")).toString()).contains("on c1 has fetched");
 
             assertThat(Backups.recoverAll(cluster).connectors()).contains("long");
 
             assertThat(Backups.take(cluster, "small", 1)).isEqualTo("1");
             cluster.awaitStatus(status -> status.unavailable() == 0);
         }
+    }
+
+    @Test
+    void aHollowCopyLetsTheNeighbourGoOnWhileItsChunksAreOutOfReach() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            fillWithoutC(cluster);
+            cluster.wipe("c1");
+            damageChunks(cluster, "a1");
+            try (var gate = new ChunkGate(cluster, "c1")) {
+                gate.hold(_ -> true);
+                cluster.start("c1");
+                gate.awaitWrite();
+                cluster.crash("b1");
+
+                assertThat(Backups.take(cluster, "small", 1)).isEqualTo("1");
+            }
+            awaitAdviceForChunk(cluster);
+
+            assertThat(Backups.recoverAll(cluster).connectors()).contains("long");
+            cluster.awaitStatus(status -> status.unavailable() == 0);
+        }
+    }
+
+    private static void awaitAdviceForChunk(TestCluster cluster) {
+        await(
+                () -> String.valueOf(cluster.shardOf("small", "in").waitingFor()),
+                words -> words.contains("/chunks/") && words.contains("`recover --all`"));
     }
 
     @Test
@@ -208,8 +236,12 @@ class BacklogCopyTest {
         private volatile Predicate<String> held = _ -> false;
 
         ChunkGate(TestCluster cluster, String... servers) {
+            this(cluster, Path.of("chunks"), servers);
+        }
+
+        ChunkGate(TestCluster cluster, Path folder, String... servers) {
             for (String server : servers) {
-                cluster.disks.put(server, InterceptedDisk.before("openToWrite", "/chunks/", () -> {
+                cluster.disks.put(server, InterceptedDisk.before("openToWrite", "/" + folder + "/", () -> {
                     if (!held.test(server)) {
                         return true;
                     }
