@@ -128,7 +128,7 @@ export class Takers implements Listener {
     if (failed ? starter === undefined : word.outcome === "completed") {
       this.refusal = undefined;
       this.#handOver(word as Taken | TidelockError);
-    } else if (passedAnItem && starter === undefined) {
+    } else if (passedAnItem && !(starter && this.#waiting.has(starter))) {
       this.#handOver(new TidelockError("BAD_REQUEST", word.reason));
     } else if (!failed && !passedAnItem && seq < this.ownFrom) {
       this.skipping = true;

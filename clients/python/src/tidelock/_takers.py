@@ -123,7 +123,7 @@ class Takers:
         if isinstance(word, Completed) or (starter is None and isinstance(word, TidelockError)):
             self.refusal = None
             self._hand_over(seq, word)
-        elif isinstance(word, Refused) and starter is None and word.reason.startswith(_PASSED_AN_ITEM):
+        elif isinstance(word, Refused) and starter not in self._waiting and word.reason.startswith(_PASSED_AN_ITEM):
             self._hand_over(seq, TidelockError(Code.BAD_REQUEST, word.reason))
         elif isinstance(word, Refused) and seq < self.own_from and not word.reason.startswith(_PASSED_AN_ITEM):
             self.skipping = True
