@@ -102,6 +102,16 @@ class FramedSessionsTest {
     }
 
     @Test
+    void aFramePastTheLimitIsNotWaitedFor() throws Exception {
+        open(1, false);
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Frames.HEADER_BYTES)
+                        .putInt(Frames.OPEN << 24 | (Frames.MOST_BYTES + 1))
+                        .array());
+        assertThat(in.readAllBytes()).isEmpty();
+    }
+
+    @Test
     void aMalformedRequestEndsOnlyItsStream() throws Exception {
         open(1, false);
         send(Frames.LAST, 1, new byte[] {-1});

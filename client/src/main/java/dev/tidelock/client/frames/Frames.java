@@ -40,7 +40,7 @@ public final class Frames {
     public static final int PIECE_BYTES = 16 << 10;
 
     /** No payload is longer. A token may be longer than a piece. */
-    public static final int MOST_BYTES = 1 << 20;
+    public static final int MOST_BYTES = 64 << 10;
 
     /** A stream's first credit in each direction. */
     public static final int REQUEST_WINDOW = 2 << 20;

@@ -12,7 +12,6 @@ import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Connections;
 import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.ports.ShardSession;
-import dev.tidelock.server.security.Token;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -106,7 +105,7 @@ final class FramedSessions extends Multiplexer {
     protected void onControl(int type, int stream, ByteBuf payload) {
         if (type == Frames.HELLO && payload.readableBytes() <= LONGEST_AUTHORITY_BYTES) {
             authority = payload.toString(UTF_8);
-        } else if (type == Frames.OPEN && stream(stream) == null && payload.readableBytes() <= Token.HEADER_BYTES) {
+        } else if (type == Frames.OPEN && stream(stream) == null) {
             open(stream, payload.isReadable() ? payload.toString(US_ASCII) : null);
         } else if (type != Frames.PONG) {
             throw new CorruptedFrameException("a frame of type " + type + " is out of place");
