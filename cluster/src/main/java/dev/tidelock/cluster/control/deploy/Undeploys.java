@@ -15,7 +15,9 @@ import dev.tidelock.cluster.control.rollout.Removal;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.keys.PartitionNames;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,8 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
                     List.of(name),
                     () -> deployer.whenSettled(partitions.known(name), () -> undeployAll(request, callId)));
         }
-        return deployer.whenSettled(name, () -> {
+        // The lock of the whole keeps a deploy that only asks from seeing one of its partitions go.
+        return deployer.whenSettled(Set.copyOf(List.of(PartitionNames.wholeOf(name), name)), () -> {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
             if (known == null || !known.isStopped()) {
