@@ -81,4 +81,26 @@ A profile of the load was flat. Three things stood out, and were changed togethe
 | A binary search for each skewed key | 7% of the samples | An alias table |
 | A copy of each item, to find its key | 16% of the allocation | The item's own array |
 
-Finding the key and hashing it were 8% of the samples.
+Finding the key and hashing it were 8% of the samples. The three changes have not been timed on 32 cores.
+
+## Through each interface
+
+One queue against eight partitions, with items of 100 bytes and three servers. These are single runs, in thousands a second.
+
+| Interface | Machine | Puts, one | Puts, eight | Takes, one | Takes, eight |
+|---|---|--:|--:|--:|--:|
+| HTTP, 64 clients | 32 quiet cores | 16 | 18 | 18 | 19 |
+| HTTP, 8 clients with batches of 1,000 | The same | 706 | 796 | 561 | 668 |
+| The commands, a million lines | 4 busy cores | 148 | 151 | 94 | 76 |
+
+The libraries ran on the four busy cores with rounds of only 20,000 items, so these microseconds of processor time are rough. The values were JSON text, which a writer must parse for its key.
+
+| Library | A put, one | A put, eight | A take, one | A take, eight |
+|---|--:|--:|--:|--:|
+| Java | 3.5 | 5.0 | 7.3 | 5.8 |
+| TypeScript | 9.4 | 7.5 | 6.1 | 5.3 |
+| Python, asyncio | 8.6 | 17.9 | 9.2 | 12.8 |
+| Python, blocking | 6.2 | 24.6 | 8.2 | 14.5 |
+| The same, with one batch for all sessions | 7.4 | 16.2 | 10.2 | 14.9 |
+
+The blocking client hands a row of puts to one errand, and that row broke whenever the next put was for another session. What is left is probably the parse, the hash and smaller messages.

@@ -125,12 +125,12 @@ class Batch(Generic[_Entry]):
         self.waiting = 0
         self._change = change
         self._entries: list[_Entry] = []
-        self._errand: Callable[[], None] | None = None
+        self.errand: Callable[[], None] | None = None
 
     def join(self, entry: _Entry) -> bool:
         """Adds the entry if the newest errand of all is this batch's, so that it passes no other."""
         due = ERRANDS.due
-        if not due or due[-1] is not self._errand:
+        if not due or due[-1] is not self.errand:
             return False
         self.waiting += 1
         self._entries.append(entry)
@@ -145,7 +145,7 @@ class Batch(Generic[_Entry]):
         while not self.join(entry):
             entries: list[_Entry] = []
             errand = partial(self._run, entries)
-            self._entries, self._errand = entries, errand
+            self._entries, self.errand = entries, errand
             ERRANDS.post(errand)
 
     def _run(self, entries: list[_Entry]) -> None:

@@ -10,6 +10,7 @@ import concurrent.futures
 import contextlib
 import copy
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 from tidelock import _ports_pb2 as wire
@@ -47,6 +48,18 @@ def wrong_direction(port: str, puts: bool) -> TidelockError:
     return TidelockError(Code.WRONG_DIRECTION, f"{port} {advice}")
 
 
+def _put_unattended(puts: list[tuple["Session", Payload, Call]]) -> None:
+    by_session: defaultdict[Session, list[tuple[Payload, Call]]] = defaultdict(list)
+    for session, value, call in puts:
+        by_session[session].append((value, call))
+    for session, own in by_session.items():
+        session.put_unattended(own)
+
+
+# One for all sessions, since puts that went to partitions in turn would otherwise each need an errand.
+_UNATTENDED = Batch(_put_unattended)
+
+
 class Session:
     def __init__(
         self,
@@ -75,9 +88,9 @@ class Session:
         self.takers = Takers(self.window, self.news)
         self._callers: Putters | Takers = self.putters if puts else self.takers
         self.answers = Answers(self.window, puts, self._callers, self._may_reuse_seq, not options.keep_outcomes)
-        self._unattended = Batch(self._put_unattended)
-        # How many more puts may join the newest batch.
+        # How many more puts may join that errand.
         self._sure_room = 0
+        self._sure_for: object = None
         self.at_open = wire.Opened()
         self.failure: TidelockError | None = None
         self.closing_since: int | None = None
@@ -176,15 +189,16 @@ class Session:
             return False
         with self.lock:
             self._sure_room -= 1
-            if self._sure_room >= 0 and self._unattended.join((value, call)):
+            if self._sure_room >= 0 and self._sure_for is _UNATTENDED.errand and _UNATTENDED.join((self, value, call)):
                 return True
-            self._sure_room = self.putters.sure_room(_ERRAND_BYTES) - self._unattended.waiting - len(ERRANDS.due) - 1
+            self._sure_room = self.putters.sure_room(_ERRAND_BYTES) - _UNATTENDED.waiting - len(ERRANDS.due) - 1
             if self._sure_room < 0 or not self.is_open():
                 return False
-            self._unattended.begin((value, call))
+            _UNATTENDED.begin((self, value, call))
+            self._sure_for = _UNATTENDED.errand
             return True
 
-    def _put_unattended(self, puts: list[tuple[Payload, Call]]) -> None:
+    def put_unattended(self, puts: list[tuple[Payload, Call]]) -> None:
         """Their callers have gone on, so an error goes to their promises."""
         is_open, add = self.is_open(), self.putters.add
         for value, call in puts:
