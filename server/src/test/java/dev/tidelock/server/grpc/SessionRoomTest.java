@@ -1,6 +1,7 @@
 package dev.tidelock.server.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.cluster.memory.SharedPool;
@@ -25,20 +26,16 @@ class SessionRoomTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 50, 16_000})
     void theSessionsOfAnotherFullServerFitBesideItsOwn(int onEachConnection) {
-        List<Integer> admitted = new ArrayList<>();
-        for (int count = fill(onEachConnection); count > 0; count = fill(onEachConnection)) {
-            admitted.add(count);
-        }
-        assertThat(reasons).isNotEmpty().allMatch(reason -> reason.contains("`connections`"));
+        seatSessionsOf(2, onEachConnection);
 
-        for (int server = 0; server < 2; server++) {
-            for (int count : admitted) {
-                long bytes = STREAM_BYTES * count;
-                assertThat(connections.new Claim().tryHold("", bytes, Connections.PLACE_BYTES + bytes))
-                        .isTrue();
-            }
-        }
+        assertThat(reasons).isNotEmpty().allMatch(reason -> reason.contains("`connections`"));
         room.new Share(STREAM_BYTES).add(GOING_ON).run();
+    }
+
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void soDoThoseOfTwoOthers() {
+        assertThatThrownBy(() -> seatSessionsOf(3, 1)).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -49,6 +46,20 @@ class SessionRoomTest {
         ends.forEach(Runnable::run);
 
         assertThat(fill(16_000)).isEqualTo(most);
+    }
+
+    private void seatSessionsOf(int fullServers, int onEachConnection) {
+        List<Integer> admitted = new ArrayList<>();
+        for (int count = fill(onEachConnection); count > 0; count = fill(onEachConnection)) {
+            admitted.add(count);
+        }
+        for (int server = 0; server < fullServers; server++) {
+            for (int count : admitted) {
+                long bytes = STREAM_BYTES * count;
+                assertThat(connections.new Claim().tryHold("", bytes, Connections.PLACE_BYTES + bytes))
+                        .isTrue();
+            }
+        }
     }
 
     /** Returns how many new sessions a new connection gets. */
