@@ -24,3 +24,7 @@ At e3b5be58, `keyed` was offered 1,500,000 for 50 or 60 s, after 60 or 70 s of w
 **Wrong guess:** that those moves caused the tail. Without them it was five times as long, since the machines that lose a core to their hosts change from minute to minute.
 
 A first run at 1,000,000 is void. Six of the 42 `bench` processes gave up, since all deployed everything at once and a server refused them as busy.
+
+## With a cut item logged once, own framing, and a balancer that counts bytes
+
+**Question.** Those three changes have run only on one machine, or in a model. Do they bring `keyed` within its waits at 1,500,000, and if not, what is held? Does Quaymark itself now pass 600,000?
