@@ -9,6 +9,6 @@
 **Fix.** A stamp has its writer's generation as `session`, which a caller draws at random for each opening at each partition. A reply without it counts only where the server says that no other port stamps.
 A first fix took the partition from the request's key. It left the two ports, which no field of the stamp told apart.
 
-**What remains.** A service that leaves `session` out can still answer a request from before a `forget` or a restore with a `seq` that is in use again.
+**What remains.** A service that leaves `session` out can still answer a request from before a `forget`, a restore or a renamed port with a `seq` that is in use again (`old_reply_answers_renumbered_call.py`).
 
 **Test.** `call_gets_another_reply.py`, both ways.
