@@ -46,6 +46,33 @@ On 32 cores, with 3b32bd2f and the changes in turn. Quaymark had 20 s of warm-up
 
 The floor on disk is 1,536. Quaymark's processor time hardly fell, since its servers spent the disk's time on twice as many fsyncs.
 
+## Quaymark at 650,000 for 60 s
+
+At 73ceca5a, on 32 cores, with 30 s of warm-up. No run had a violation.
+
+| Run | p50; p99 | Held | Worst second's p99 | `gate`'s p99, north lanes | Servers; load; proxy, µs a put | To disk, bytes | Cores stolen |
+|---|---|---|---|---|---|---|---|
+| 1 | 29; 95 | No | 362 | 234 | 24.4; 10.8; 2.8 | 1,753 | 0.0 |
+| 2 | 30; 82 | Yes | 307 | 155 | 24.0; 10.6; 2.7 | 1,745 | 0.0 |
+| 3 | 32; 81 | Yes | 132 | 110 | 22.7; 10.0; 2.6 | 1,747 | 0.3 |
+
+The first run met the limits on p99 and on delivery, so it probably missed the one on its worst client, which was not kept. Its slow seconds were all `gate`'s: `manifest`'s p99 was 59 and `clearance`'s 86.
+They had no long collection, no slow disk and no line in a server's log. The cause was not found. A move of a `gate`'s part, a lapsed feed at `yard` and a chain of voided rounds have not been ruled out.
+
+`handoff` at 300 a second had medians of 1.17, 1.20 and 1.26 ms, in turn with 1.35, 1.24 and 1.20 for 0.5.0.
+
+### The roofline now
+
+| For a put | Floor | Now | What is left |
+|---|---|---|---|
+| Disk, bytes | 1,536 | 1,750 | Snapshots, metadata and pages written again |
+| Sent, bytes | 2,580 | 2,970 | 250 are a cut item's way to its two participants |
+| Servers' µs | About 5 | 24, of which 7 in the kernel | Engines and copies 7.8, clients' threads 6.5, loops 5.7, disks 3.2. No method of ours has 2%. |
+
+Processors are now the limit on one machine: 38 µs a put with the load and the proxy would fill 32 cores at 840,000. The disk would be at 1.5 GB a second there.
+
+An earlier comparison of 0.5.0 with the code before these changes, at 450,000, showed nothing: the host took 1 to 17 cores, the disk gave out between 0.6 and 1.2 GB a second, and only one run of six completed the rate.
+
 ## What it costs
 
 - A port whose shard fails over within 200 ms of a fast stream is in doubt until its coordinator answers. Under load it always was.
