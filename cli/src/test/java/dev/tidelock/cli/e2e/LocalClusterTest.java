@@ -173,6 +173,8 @@ class LocalClusterTest {
 
         cli.ok("drain", "s2");
         assertThat(cli.ok("status", "--json").json().findValues("copies"))
+                .filteredOn(JsonNode::isArray)
+                .isNotEmpty()
                 .allSatisfy(
                         copies -> assertThat(copies.toString()).contains("s4").doesNotContain("s2"));
         cli.ok("remove", "s2");
