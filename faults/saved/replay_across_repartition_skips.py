@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""The manual's exactly-once writer (docs/routing.md) puts each record once, or is refused.
+
+It stops after 30 of its 60 records, and those are taken. The connector goes from two partitions to three, or with
+--way key gets another key. The writer then replays its input. With --control the deploy changes nothing."""
+
+from harness.cluster import QUEUE, Cluster, Verdict, options, require, run
+from harness.services import execute
+
+RECORDS = 60
+WRITER = """
+import sys, tidelock
+with tidelock.connect() as cluster:
+    writer = cluster.writer("q/in", "import")
+    sent = {index: writer.partition(index).next_seq - 1 for index in writer.partition_indexes}
+    for number in range(int(sys.argv[1])):
+        record = tidelock.Payload.json('{"n": %d, "half": %d}' % (number, number // 30))
+        if sent[index := writer.partition_of(record)] > 0:
+            sent[index] -= 1
+        else:
+            assert isinstance(writer.put(record), tidelock.Completed)"""
+
+
+def case() -> Verdict:
+    args = options(way=("count", "key"), control=False)
+    count, key = (2, "n") if args.control else (3, "n") if args.way == "count" else (2, "half")
+    with Cluster(1) as c:
+
+        def take_all() -> list[str]:
+            return c.cli("take", "q/out", "--follow", "--timeout", "2s").out.splitlines()
+
+        c.try_deploy("q", QUEUE, "--partitions", 2, "--key", "n").check()
+        execute(c, "python", WRITER, RECORDS // 2).check()
+        require(len(got := take_all()) == RECORDS // 2, got)
+        if (change := c.try_deploy("q", QUEUE, "--yes", "--partitions", count, "--key", key)).code:
+            return "import" in change.text, change.last_line
+        if (replay := execute(c, "python", WRITER, RECORDS)).code:
+            return "partition" in replay.last_line.lower() and not take_all(), replay.last_line
+        got += take_all()
+    lost, twice = RECORDS - len(set(got)), len(got) - len(set(got))
+    return not lost and not twice, f"the replay succeeded: of {RECORDS} records, {lost} were lost and {twice} put twice"
+
+
+if __name__ == "__main__":
+    run(case)
