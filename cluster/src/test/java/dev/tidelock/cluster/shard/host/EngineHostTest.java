@@ -25,6 +25,7 @@ import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
 import dev.tidelock.treo.Treo;
+import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -93,7 +94,7 @@ class EngineHostTest {
 
     @Test
     void anEngineTakesNoMoreInputWhileTooManyRejectionsWaitForACommit() throws InterruptedException {
-        Caller deaf = Reflection.newProxy(Caller.class, (_, _, _) -> null);
+        Caller deaf = caller(() -> {});
         host.submit(0, engine -> {
             Session writer = engine.open("queue", "in", "writer", false, deaf);
             LongStream.rangeClosed(0, Turns.MAX_UNTOLD_ANSWERS)
@@ -144,14 +145,19 @@ class EngineHostTest {
         });
     }
 
+    private static Caller caller(Runnable onCompleted) {
+        return Reflection.newProxy(Caller.class, (self, method, arguments) -> {
+            if (method.getName().equals("completed")) {
+                onCompleted.run();
+                return null;
+            }
+            return method.isDefault() ? InvocationHandler.invokeDefault(self, method, arguments) : null;
+        });
+    }
+
     private void put(int writer) {
         Value value = new Value(ByteString.copyFrom(new byte[VALUE_BYTES + writer]), true);
-        Caller caller = Reflection.newProxy(Caller.class, (_, method, _) -> {
-            if (method.getName().equals("completed")) {
-                unanswered.countDown();
-            }
-            return null;
-        });
+        Caller caller = caller(unanswered::countDown);
         host.submit(
                 new PortName("queue", "in"),
                 value.size(),
