@@ -28,3 +28,19 @@ A first run at 1,000,000 is void. Six of the 42 `bench` processes gave up, since
 ## With a cut item logged once, own framing, and a balancer that counts bytes
 
 **Question.** Those three changes have run only on one machine, or in a model. Do they bring `keyed` within its waits at 1,500,000, and if not, what is held? Does Quaymark itself now pass 600,000?
+
+One cluster ran 95b4b302, each rate once for 60 s. **All three rates completed, and none was held.**
+
+| Workload | Offered | Warm-up, s | p50 | p99 | Worst client's p99 | Mean machine's cores | MB/s sent: mean, most |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `keyed` | 1,500,000 | 140 | 35 | 5,177 | 22,807 | 1.15 | 56, 86 |
+| `keyed` | 1,100,000 | 70 | 31 | 111 | 406 | 1.04 | 41, 83 |
+| Quaymark | 800,000 | 70 | 28 | 2,441 | 3,899 | 0.91 | 30, 138 |
+
+- At 1,500,000, the seconds came from one load machine that lost 2.75 of its four cores to its host. Without it the rate would still miss: `dispatch` had a p99 of 117, `gate` 229 to 279, and `clearance` 430.
+- The servers sent 15% fewer bytes and wrote 29% fewer. **The mean machine's cores did not fall,** nor did its 3,150 packets a second. At 1,100,000 it took only a tenth less, so the cost is mostly for each packet and wake-up.
+- `clearance`'s median fell from 58 to 48. A put to `gate` from site c has a median of 62 to 65, and of 55 at 800,000, where the round trips and commits need under 30. So its hand-overs queue, and they set the p99.
+- The busiest server still sent 1.5 times the mean of all, and the balancer made 120 to 200 moves a minute. Its model had predicted 1.2 to 1.3, and about 60.
+- In Quaymark, the seconds came from the hottest `clearance`. Its writer's machine lost 1.3 cores to its host, and it caught up before the end. The median load machine's p99 was about 55.
+
+What is left to try: fewer packets for each server and beat, fewer hand-overs in a cut step, and a balancer that does not chase each change in a host's load.
