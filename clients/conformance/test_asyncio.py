@@ -83,7 +83,8 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
             reader = await connection.reader(sink, "resting")
             await writers[0].put("a")
             taken = await reader.take()
-            await asyncio.sleep(1)
+            # So many are a crowd, whose sessions give up their streams once, after two idle seconds.
+            await asyncio.sleep(5)
             before = time.process_time()
             await asyncio.sleep(1)
             self.assertLess(time.process_time() - before, 0.05)
