@@ -46,3 +46,8 @@ A history has no receipt of a save, so `verify` still holds a `lossy` to a take 
 | As it freezes, a part saves all requests at the ports where its successor will, and each HTTP client's first at the others. A repeat unsaves that one. | A new `lossy` spares the takes that waited, and the order of service does not rest on which forwarder returns first. |
 | At those other ports, a stream's requests end with the stream. Their repeats say how long they have waited. | No server sees a redirected client die, so none could withdraw them. |
 | The new parts run once the streams that had a request, or were at a saving port, have each sent a request there, or after 1 s. | A younger request or a `lossy` would otherwise win the race with their reconnect. No saved request rests on that second. |
+
+## Work before the pause
+
+[A patch](attempts/work-before-the-pause.patch) compares the definitions and tries the new parts out before the ports pause. It passes 40 cluster seeds, but has not been timed, so it is not applied.
+The pause would still hold two edits of the catalog with both layouts, and the install of each whole new part.
