@@ -160,7 +160,8 @@ final class FamilyAudit {
         Division division = allowed(family.anyDivision());
         family.deploy(division, Shape.FREE, true).require("deploy");
         var writer = new RoutingClient(stage, family);
-        long item = writer.put(Ledger.IN, TIMEOUT).orElseThrow(() -> new AssertionError("a put finds no partition"));
+        long item =
+                writer.putWithKey(Ledger.IN, TIMEOUT).orElseThrow(() -> new AssertionError("a put finds no partition"));
         writer.requireNoComplaint();
         require(
                 List.copyOf(empty(division).values()).equals(List.of(item)),

@@ -69,6 +69,7 @@ final class RoutingClient {
     private Runnable lastRepeat = () -> {};
     private boolean stopping;
     private boolean abandoned;
+    private boolean lackedKey;
     private @Nullable String complaint;
 
     RoutingClient(Stage stage, Family family) {
@@ -138,9 +139,16 @@ final class RoutingClient {
         World.require(complaint == null, "a client gets a wrong answer: " + name + ": " + complaint);
     }
 
+    /** As {@link #put}, but it replaces an item that was drawn without the key, and rightly refused. */
+    Optional<Long> putWithKey(String port, Duration timeout) {
+        Optional<Long> item = put(port, timeout);
+        return lackedKey ? putWithKey(port, timeout) : item;
+    }
+
     /** Returns the item if it was put. */
     Optional<Long> put(String port, Duration timeout) {
         long item = stage.nextNumber();
+        lackedKey = false;
         Map<String, String> fields = new TreeMap<>(Map.of("k", world.pick(KEYS)));
         if (!world.stormy || world.chance(0.9)) {
             fields.put("j", world.pick(KEYS));
@@ -167,6 +175,7 @@ final class RoutingClient {
                 family.sawRoute("is sent on " + json, span, name, fields, Optional.of(index));
             } else if (error.failure() == Failure.BAD_REQUEST) {
                 world.note("put lacks its key", json);
+                lackedKey = !fields.containsKey("j");
                 family.sawRoute("lacks its key " + json, span, name, fields, Optional.empty());
                 return Optional.empty();
             } else {

@@ -38,6 +38,9 @@ final class SavedBackup {
             return answer.reply().map(listing -> {
                 var backup = new SavedBackup(stage, answer.span(), listing);
                 listing.captures().forEach(backup::download);
+                // As for the command, the backup stands even if no server hears of it.
+                var _ = stage.desk.ask(
+                        "backup is done", admin -> admin.backups().done(new Backup.Done(0)));
                 return backup;
             });
         } catch (ClusterException interrupted) {
