@@ -7,6 +7,9 @@ Servers b and d elect nobody. If a restarts, it stays behind its gate. `recover`
 
 **Cause.** To b and d, two of the three old members are gone. To a, c can still win an election, with a vote that a may have forgotten.
 
+The cluster simulator found the second wait in another form, about once in 3,000 seeds. Server c is removed while b is down, and d loses its disk before b has caught up.
+Only a then has the new list, and it cannot tell whether that was ever committed.
+
 **Tried and failed.** Each was built, ended its wait, and was undone.
 
 | Attempt | What it showed |

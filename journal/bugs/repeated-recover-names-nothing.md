@@ -10,5 +10,6 @@
 
 That was a guess at what the operator had been told. If a waiting deploy or purge wrote the row before the repeat, the repeat named nothing again, which the cluster simulator found.
 So a recovery now logs its connectors' names, and every later `recover` gives them as those of an earlier recovery.
+At first it left out those that kept nothing, such as one that a waiting `undeploy` had found empty because of the loss. It now names them for as long as the catalog has their rows.
 
-**Tests.** `RecoverAllTest.aRepeatNamesAndMendsWhatAnEarlierCallLeft` and `faults/operations/repeated_recover_names_nothing.py`.
+**Tests.** `ScenarioTest.aRepeatedRecoverNamesAConnectorThatWasUndeployedMeanwhile`, `RecoverAllTest.aRepeatNamesAndMendsWhatAnEarlierCallLeft` and `faults/operations/repeated_recover_names_nothing.py`.

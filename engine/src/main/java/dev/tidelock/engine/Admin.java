@@ -134,8 +134,8 @@ public interface Admin {
      */
     void noteStopped(int shard);
 
-    /** Hears the {@link KnownRevisions} of a copy whose shard runs no engine. */
-    void hearRevisions(ByteString known);
+    /** Hears the {@link KnownRevisions} of a copy whose shard runs no engine, unless that has yet to reach this shard's latest restore. */
+    void hearRevisions(ByteString known, long restoreVersion);
 
     /** That shard has lost its part of the connector, whose buffers that lead there take no more items. */
     void noteLost(int shard, String connector);

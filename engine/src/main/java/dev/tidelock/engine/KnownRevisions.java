@@ -10,6 +10,9 @@ public interface KnownRevisions {
     /** Reads the next record that the copy has saved and not applied. */
     void add(ByteString record);
 
-    /** For {@link Admin#hearRevisions}. */
-    ByteString encode();
+    /** The state has been replaced. */
+    void clear();
+
+    /** For {@link Admin#hearRevisions}. {@code version} is the latest of the catalog that the copy's log has heard of. */
+    ByteString encode(long version);
 }

@@ -1,11 +1,11 @@
 package dev.tidelock.cluster.admin;
 
-import com.google.common.collect.Sets;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
@@ -168,13 +168,15 @@ final class Recovery {
                 .map(RecoveryPlan::shard)
                 .toList();
         Set<String> now = catalog.deployments().keptAt((_, shard) -> lossy.contains(shard));
-        Set<String> earlier = Sets.difference(
-                catalog.deployments()
-                        .keptAt((name, shard) -> history.isDamaged(name)
-                                || (lossless.contains(shard) ? before : history).mayHaveLostAt(shard)
-                                        > catalog.deployments().stamp(name)),
-                now);
-        List<String> connectors = List.copyOf(Sets.union(now, earlier));
+        Set<String> unchanged = catalog.deployments()
+                .keptAt((name, shard) -> (lossless.contains(shard) ? before : history).mayHaveLostAt(shard)
+                        > catalog.deployments().stamp(name));
+        // Also those that keep nothing any more, since the loss may be why an undeploy found them empty.
+        List<String> earlier = catalog.deployments().stream()
+                .map(Deployment::name)
+                .filter(name -> !now.contains(name) && (history.isDamaged(name) || unchanged.contains(name)))
+                .toList();
+        List<String> connectors = Stream.concat(now.stream(), earlier.stream()).toList();
         String message = done.isEmpty()
                 ? "No shard needs to be recovered."
                 : done.stream().map(RecoveryPlan::outcome).collect(Collectors.joining("\n"));

@@ -459,7 +459,7 @@ public final class Controller implements Copy.CatalogDuty {
         CompletableFuture<Void> checkedViews = new CompletableFuture<>();
         current = new Term(
                 writer,
-                new Changes(writer::update),
+                new Changes(writer::update, writer::confirm),
                 rollbacks,
                 checkedViews,
                 roster,

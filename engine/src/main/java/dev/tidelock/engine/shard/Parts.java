@@ -212,10 +212,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void hearRevisions(ByteString known) {
+    public void hearRevisions(ByteString known, long restoreVersion) {
         try {
-            for (Messages.KnownRevisions.Entry entry :
-                    Messages.KnownRevisions.parseFrom(known).getEntriesList()) {
+            var report = Messages.KnownRevisions.parseFrom(known);
+            if (report.hasVersion() && report.getVersion() < restoreVersion) {
+                return;
+            }
+            for (Messages.KnownRevisions.Entry entry : report.getEntriesList()) {
                 AssembledPart part = parts.get(entry.getDeployment());
                 if (part != null) {
                     part.live.revisions.hear(entry);

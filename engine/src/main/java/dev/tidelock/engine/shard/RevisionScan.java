@@ -42,8 +42,14 @@ final class RevisionScan implements KnownRevisions {
     }
 
     @Override
-    public ByteString encode() {
-        var all = Messages.KnownRevisions.newBuilder();
+    public void clear() {
+        origins.clear();
+        revisions.clear();
+    }
+
+    @Override
+    public ByteString encode(long version) {
+        var all = Messages.KnownRevisions.newBuilder().setVersion(version);
         revisions.forEach((key, revision) -> all.addEntries(Messages.KnownRevisions.Entry.newBuilder()
                 .setDeployment(key.deployment())
                 .setWitness(key.witness())

@@ -8,7 +8,10 @@ import dev.tidelock.sim.servers.world.World;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /** Runs whole clusters of the shipped servers, each under one seed. See {@link Seeds} for the arguments. */
 public final class ClusterSimulation {
@@ -26,17 +29,29 @@ public final class ClusterSimulation {
 
     private ClusterSimulation() {}
 
+    /** What a thread of the run does. It returns what is judged after the run, and says whether all could be decided. */
+    public interface Script {
+        BooleanSupplier play(World world);
+    }
+
+    /** Call it before making a {@link World}. */
+    public static void prepare() {}
+
     public static void main(String[] arguments) {
-        Seeds.launch(seed -> run(seed, arguments.length == 1), arguments);
+        Seeds.launch(seed -> run(seed, arguments.length == 1, Story::play), arguments);
     }
 
     /** Throws an {@link AssertionError} if the seed fails. */
     public static Summary run(long seed) {
-        return run(seed, false);
+        return run(seed, Story::play);
+    }
+
+    public static Summary run(long seed, Script script) {
+        return run(seed, Boolean.getBoolean("sim.trace"), script);
     }
 
     /** With {@code tracing}, it shows the run's events and the servers' logs. */
-    private static Summary run(long seed, boolean tracing) {
+    private static Summary run(long seed, boolean tracing, Script script) {
         String stray = null;
         Long failedAs = null;
         for (int tries = 0; tries < TRIES; tries++) {
@@ -44,15 +59,15 @@ public final class ClusterSimulation {
             if (tracing) {
                 stampOutput(world);
             }
-            var story = new Story(world);
-            Throwable failure = world.run(story::play);
+            List<BooleanSupplier> judge = new ArrayList<>();
+            Throwable failure = world.run(() -> judge.add(script.play(world)));
             if (world.strayWake() != null) {
                 stray = world.strayWake();
                 Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(tries));
                 world.trace("The run begins again, since a real thread has woken " + stray);
             } else if (failure == null) {
                 world.counters.put("seconds", world.clock.nanos() / 1_000_000_000);
-                return new Summary(world.digest(), story.judge(), world.counters);
+                return new Summary(world.digest(), judge.getFirst().getAsBoolean(), world.counters);
             } else if (tracing || Objects.equals(failedAs, world.digest())) {
                 throw new AssertionError("seed " + seed, failure);
             } else {

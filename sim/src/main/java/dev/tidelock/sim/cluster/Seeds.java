@@ -107,5 +107,8 @@ public final class Seeds {
                 .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
                 .orElse("");
         failures.put(seed, place + ": " + cause);
+        System.err.printf(
+                "seed %d fails, after %d runs: %s%n",
+                seed, runs, failures.get(seed).lines().findFirst().orElse(""));
     }
 }

@@ -146,9 +146,20 @@ public final class Deployer {
         List<String> decided = rollouts.finish(name)
                 .map(heirs -> Difference.asDecided(difference, heirs))
                 .orElse(difference);
-        Layout layout = writer.committed().requireDeployed(name).layout();
+        Layout layout = deployedLayout(name);
         LOG.info("Deployed {} on shards {}", name, layout.shards());
         return reply(request, layout, true, true, decided);
+    }
+
+    /** For a call that holds the name's lock. Only a forced undeploy does not wait for that. */
+    Layout deployedLayout(String name) {
+        Deployment row = writer.committed().deployed(name);
+        if (row == null) {
+            throw new ClusterException(
+                    ClusterException.Kind.UNCERTAIN,
+                    "a forced undeploy of " + name + " has overtaken this call; it may have taken effect before that");
+        }
+        return row.layout();
     }
 
     Recipe recipe(Deploy request, String digest, Intent intent, List<Integer> preferredShards) {

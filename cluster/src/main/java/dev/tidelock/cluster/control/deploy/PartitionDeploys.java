@@ -331,7 +331,7 @@ public final class PartitionDeploys {
         }
 
         private Deploy.Reply reply(boolean changed, boolean applied, List<String> difference) {
-            return reply(writer.committed().requireDeployed(targets.getFirst()).layout(), changed, applied, difference);
+            return reply(deployer.deployedLayout(targets.getFirst()), changed, applied, difference);
         }
 
         private Deploy.Reply reply(Layout layout, boolean changed, boolean applied, List<String> difference) {

@@ -64,6 +64,7 @@ public final class Changes {
     public record Answer(@Nullable ByteString reply, String present) {}
 
     private final Consumer<Consumer<Edit>> writer;
+    private final Runnable confirmLead;
 
     /** By subject, the end of the work of the last copy that was let in. */
     private final Map<String, CompletableFuture<?>> lastTurns = new ConcurrentHashMap<>();
@@ -73,9 +74,10 @@ public final class Changes {
     /** By id, oldest first. It is used only within edits, which take turns. */
     private @Nullable SequencedMap<String, RecentCall> recent;
 
-    /** {@code writer} is {@link CatalogWriter#update}. */
-    public Changes(Consumer<Consumer<Edit>> writer) {
+    /** They are {@link CatalogWriter#update} and {@link CatalogWriter#confirm}. */
+    public Changes(Consumer<Consumer<Edit>> writer, Runnable confirmLead) {
         this.writer = writer;
+        this.confirmLead = confirmLead;
     }
 
     /** The method by which copies of such a request travel. */
@@ -110,6 +112,11 @@ public final class Changes {
 
     private ByteString run(Admission admission, Runnable atOnce, Function<Attempt, ?> work) {
         writer.accept(admission::decide);
+        if (admission.objection instanceof StaleVersionException) {
+            // The caller will make the call anew. A deposed leader does not know whether its successor has let this one
+            // in.
+            confirmLead.run();
+        }
         if (admission.objection != null) {
             throw admission.objection;
         }

@@ -8,8 +8,8 @@ import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.cluster.shard.state.RevisionReport;
 import dev.tidelock.cluster.shard.state.ShardMachine;
-import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Group;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a copy show its neighbours that they were rolled back while its own shard has no leader or is stopped. The steward has
- * it send its {@link KnownRevisions} every second, so any report may be lost.
+ * it send its {@link RevisionReport} every second, so any report may be lost.
  */
 final class RevisionReports {
     private static final long READ_PATIENCE_SECONDS = 10;
@@ -37,7 +37,7 @@ final class RevisionReports {
     private record Sender(int receiver, int shard, String server) {}
 
     /** What a copy's log says through {@code readIndex}, while it has applied that far and no further. */
-    private record Scan(long appliedIndex, long readIndex, KnownRevisions known) {}
+    private record Scan(long appliedIndex, long readIndex, RevisionReport known) {}
 
     private final Transport transport;
     private final Leaders leaders;
@@ -90,9 +90,9 @@ final class RevisionReports {
         long applied = copy.position();
         Scan scan = scans.remove(copy.shard());
         if (scan == null || scan.appliedIndex() != applied) {
-            scan = new Scan(applied, applied, data.knownRevisions());
+            scan = new Scan(applied, applied, data.revisionReport());
         }
-        KnownRevisions known = scan.known();
+        RevisionReport known = scan.known();
         for (long index = scan.readIndex(); isSilent(copy, stopped); ) {
             Group.Records next = Waiting.result(
                     Time.orTimeout(copy.group().readUnapplied(index), Duration.ofSeconds(READ_PATIENCE_SECONDS)));
@@ -106,7 +106,7 @@ final class RevisionReports {
                         ByteString.copyFrom(new byte[] {stopped ? STOPPED : 0}).concat(known.encode()));
                 return;
             }
-            next.records().forEach(record -> ShardMachine.addTo(known, record));
+            next.records().forEach(known::add);
             index = next.lastIndex();
         }
     }
@@ -125,7 +125,7 @@ final class RevisionReports {
         EngineHost host = hosts.apply(sender.receiver());
         if (host != null) {
             host.submit(0, engine -> {
-                engine.admin().hearRevisions(known);
+                engine.admin().hearRevisions(known, host.loadedStamp());
                 heardInTerm.put(sender, host.term());
             });
         }

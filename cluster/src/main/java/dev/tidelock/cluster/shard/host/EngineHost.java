@@ -248,6 +248,11 @@ public final class EngineHost implements Leadership {
         return facts.latest().lastOrder(connector) == stamp;
     }
 
+    /** From the engine's thread. See {@link ShardFact.Loaded}. */
+    public long loadedStamp() {
+        return facts.latest().loadedStamp();
+    }
+
     /** From the engine's thread: logs the fact ahead of this turn's record, unless the shard has it already. */
     public void log(ShardFact fact) {
         if (facts.add(fact)) {

@@ -14,7 +14,6 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.shard.chunk.CopyChunks;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
@@ -158,15 +157,8 @@ public final class ShardMachine implements StateMachine {
         return holdings;
     }
 
-    public synchronized KnownRevisions knownRevisions() {
-        return current().knownRevisions();
-    }
-
-    /** Adds what a record says that has not been applied. */
-    public static void addTo(KnownRevisions known, ByteBuffer record) {
-        if (record.get() == ENGINE_RECORD) {
-            known.add(UnsafeByteOperations.unsafeWrap(record));
-        }
+    public synchronized RevisionReport revisionReport() {
+        return new RevisionReport(current().knownRevisions(), facts);
     }
 
     public synchronized long heapBytes() {

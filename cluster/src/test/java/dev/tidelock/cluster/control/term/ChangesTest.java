@@ -26,7 +26,7 @@ class ChangesTest {
     private record Call(Subject subject, Changes.Copy copy) {}
 
     private Catalog catalog = Catalogs.crowd(2);
-    private Changes changes = new Changes(this::update);
+    private Changes changes = new Changes(this::update, () -> {});
     private int acts;
 
     @Test
@@ -123,6 +123,20 @@ class ChangesTest {
         assertThat(answer(idle, this::refuse)).isEqualTo("REFUSED");
     }
 
+    /** Its caller would make the call anew, and it would act twice. */
+    @Test
+    void aDeposedLeaderCallsNoRepeatStale() {
+        Catalog deposedAt = catalog;
+        answer(call("first", "s0"), this::act);
+        Call second = call("second", "s0");
+        answer(second, this::act);
+
+        catalog = deposedAt;
+        changes = new Changes(this::update, this::loseLead);
+
+        assertThat(answer(second, this::act)).isEqualTo("UNAVAILABLE");
+    }
+
     /** One that is meant for the server as it is now. */
     private Call call(String id, String server) {
         Subject subject = Subject.server(server);
@@ -151,7 +165,7 @@ class ChangesTest {
     }
 
     private void failOver() {
-        changes = new Changes(this::update);
+        changes = new Changes(this::update, () -> {});
     }
 
     private synchronized void update(Consumer<Edit> change) {

@@ -20,18 +20,13 @@ class ClusterSimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 1);
     private static final long SEEDS = Long.getLong("sim.seeds", 500);
 
-    /** Expected to fail, as the known issues say. Fix them before any change that gives seeds other runs. */
-    private static final List<Long> OPEN_BUGS = List.of(7L, 89L);
-
     @Test
     void everySeedHoldsAndEveryKindIsDrawn() {
         Seeds seeds = Seeds.run(ClusterSimulation::run, FIRST, SEEDS);
         System.out.println(seeds);
         assertThat(seeds.failures())
                 .as("replay one with: sim/seeds cluster SEED")
-                .containsOnlyKeys(OPEN_BUGS.stream()
-                        .filter(seed -> seed >= FIRST && seed < FIRST + SEEDS)
-                        .toList());
+                .isEmpty();
         assertThat(seeds.totals().keySet())
                 .containsAll(Kind.all().stream().map(Kind::event).toList())
                 .contains(

@@ -43,7 +43,7 @@ enum Disaster implements Kind {
         };
     }
 
-    private static Runnable putBack(Stage stage, Path folder) {
+    static Runnable putBack(Stage stage, Path folder) {
         Map<Machine, Map<Path, byte[]>> saved = new LinkedHashMap<>();
         stage.cluster.machines().forEach(machine -> saved.put(machine, machine.files(folder)));
         return () -> {

@@ -119,6 +119,7 @@ enum Fault implements Kind {
         if (stage.mayLoseDisk && !files.isEmpty()) {
             stage.mayLoseDisk = false;
             Map.Entry<Path, byte[]> file = world.pick(files.entrySet());
+            stage.hasLostDisk = true;
             world.note("file is damaged", machine + " " + file.getKey());
             down(world, machine, machine::kill, nanos);
             try {
@@ -137,6 +138,7 @@ enum Fault implements Kind {
             Map<Path, byte[]> files = world.chance(0.5) ? Map.of() : machine.files(Machine.DATA);
             world.clock.after(world.span(4000), () -> {
                 if (world.stormy) {
+                    stage.hasLostDisk = true;
                     world.note("disk is replaced", machine + " by " + files.size() + " files");
                     down(world, machine, machine::losePower, nanos);
                     machine.putBack(Machine.DATA, files);

@@ -24,6 +24,9 @@ final class Healing {
 
     private static final Pattern NAMED_RECOVERY = Pattern.compile("`recover --shard (\\d+) --from");
 
+    private static final Pattern AWAITED_SERVER = Pattern.compile("waits for (\\w+) to say how far the log goes");
+    static final Membership.Recover RECOVER_ALL = new Membership.Recover(null, null, true, true, null);
+
     private final Stage stage;
     private final World world;
 
@@ -55,6 +58,11 @@ final class Healing {
                 followAdvice(
                         String.join("\n", troubles),
                         answer.reply().map(Status.Reply::setAside).orElse(List.of()));
+                actedNanos = world.clock.nanos();
+            } else if (awaitsRemovedServer(troubles) && world.clock.nanos() - actedNanos > STEADY_NANOS) {
+                // No connector counts as damaged, so nothing may be lost.
+                world.note("shard waits for a removed server", troubles);
+                stage.desk.ask("recover", admin -> admin.recover(RECOVER_ALL));
                 actedNanos = world.clock.nanos();
             }
             world.sleep(Math.clamp((world.clock.nanos() - beganNanos) / 4, 200 * MILLISECOND, 2000 * MILLISECOND));
@@ -97,6 +105,16 @@ final class Healing {
         return troubles;
     }
 
+    /** A known issue: one copy has missed that a server was replaced, and another has since lost its disk. */
+    private boolean awaitsRemovedServer(List<String> troubles) {
+        return stage.hasLostDisk
+                && troubles.stream()
+                        .filter(trouble -> trouble.contains("from when it had other copies"))
+                        .flatMap(trouble -> AWAITED_SERVER.matcher(trouble).results())
+                        .anyMatch(
+                                awaited -> stage.cluster.named(awaited.group(1)).isEmpty());
+    }
+
     /** Takes back the storm's drains and demotions, and removes the servers that are gone. */
     private void putServersInOrder(Status.Reply status) {
         if (status.problems().stream().anyMatch(problem -> problem.contains("`tidelock copies 3`"))) {
@@ -124,7 +142,7 @@ final class Healing {
         if (advice.contains("`adopt`")) {
             stage.desk.ask("adopt", admin -> admin.adopt(new Membership.Adopt(true)));
         } else if (advice.contains("`recover")) {
-            Matcher named = NAMED_RECOVERY.matcher(recover(new Membership.Recover(null, null, true, true, null)));
+            Matcher named = NAMED_RECOVERY.matcher(recover(RECOVER_ALL));
             if (named.find()) {
                 recover(new Membership.Recover(Integer.parseInt(named.group(1)), stage.anyServer(), true));
             }

@@ -45,6 +45,7 @@ final class Stage {
     int busy;
 
     boolean mayLoseDisk;
+    boolean hasLostDisk;
 
     private long firstUpheavalNanos = Span.NEVER;
     private long numbers;

@@ -36,7 +36,7 @@ public final class Story {
     private final World world;
     private final List<BooleanSupplier> verdicts = new ArrayList<>();
 
-    public Story(World world) {
+    private Story(World world) {
         this.world = world;
     }
 
@@ -47,8 +47,13 @@ public final class Story {
         PostOffice.prepare();
     }
 
-    /** From a thread of the run. */
-    public void play() {
+    public static BooleanSupplier play(World world) {
+        var story = new Story(world);
+        story.unfold();
+        return story::judge;
+    }
+
+    private void unfold() {
         world.trace(world.mix.toString());
         var stage = new Stage(world);
         var _ = new Healing(stage).run();
@@ -119,7 +124,7 @@ public final class Story {
     }
 
     /** After the run, since {@code verify} has threads of its own. Returns whether it could decide all. */
-    public boolean judge() {
+    private boolean judge() {
         return verdicts.stream()
                 .filter(verdict -> !verdict.getAsBoolean())
                 .toList()

@@ -1,0 +1,34 @@
+package dev.tidelock.sim.servers.operator;
+
+import dev.tidelock.sim.servers.ClusterSimulation;
+import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.Mix;
+import dev.tidelock.sim.servers.world.World;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** Plays a script on a healthy cluster of a1, b1 and c1, where nothing fails unless the script says so. */
+final class Scenario {
+    private static final int SEEDS = 3;
+
+    private Scenario() {}
+
+    /** Under several seeds, which choose only speeds and the order of threads. */
+    static void play(Consumer<Stage> script) {
+        ClusterSimulation.prepare();
+        LongStream.iterate(1, seed -> seed + 1)
+                .filter(seed -> isPlain(new World(seed, false).mix))
+                .limit(SEEDS)
+                .forEach(seed -> ClusterSimulation.run(seed, world -> {
+                    var stage = new Stage(world);
+                    var _ = new Healing(stage).run();
+                    script.accept(stage);
+                    stage.cluster.machines().forEach(Machine::checkForBugs);
+                    return () -> true;
+                }));
+    }
+
+    private static boolean isPlain(Mix mix) {
+        return mix.servers == 3 && !mix.faulty && !mix.beginsAtEarlierLevel && !mix.bulky;
+    }
+}
