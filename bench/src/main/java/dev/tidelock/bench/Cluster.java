@@ -10,6 +10,7 @@ import dev.tidelock.client.AdminClient;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -155,6 +156,9 @@ final class Cluster {
     private static Map<String, Object> request(Deployment deployment, int partitions) {
         Map<String, Object> request = new HashMap<>(Map.of(
                 "name", deployment.name(), "connector", deployment.connector(), "placement", deployment.placement()));
+        if (deployment.history() != null) {
+            request.put("settings", Settings.DEFAULT.withHistory(deployment.history()));
+        }
         Workload.Division division = deployment.division();
         if (division != null) {
             request.put(

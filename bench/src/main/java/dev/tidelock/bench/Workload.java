@@ -4,6 +4,7 @@ import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Recording;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +33,7 @@ record Workload(
             Connector connector,
             List<PlacementRule> placement,
             @Nullable Division division,
+            @Nullable Recording history,
             String place) {}
 
     /**

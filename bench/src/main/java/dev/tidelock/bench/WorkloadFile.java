@@ -14,6 +14,8 @@ import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Recording;
+import dev.tidelock.model.Times;
 import dev.tidelock.model.Wildcard;
 import dev.tidelock.treo.Treo;
 import dev.tidelock.treo.TreoException;
@@ -82,7 +84,9 @@ final class WorkloadFile {
                 "partitions",
                 "partitionEvery",
                 "key",
-                "independent"));
+                "independent",
+                "history",
+                "historyKey"));
         String name = yaml.required("name").text();
         Map<String, String> params = new LinkedHashMap<>();
         optional(keys, "params", Yaml::mapping, Map.<String, Yaml>of())
@@ -92,13 +96,31 @@ final class WorkloadFile {
                 .map(WorkloadFile::rule)
                 .toList();
         Division division = division(yaml, keys);
+        Recording history = history(yaml, keys);
         int copies = optional(keys, "copies", value -> value.integer(1, MAX_COPIES), 0);
         for (int copy = Math.min(1, copies); copy <= copies; copy++) {
             String copyName = copy == 0 ? name : name + "-" + copy;
-            if (deployments.put(copyName, new Deployment(copyName, connector, placement, division, yaml.place()))
+            if (deployments.put(
+                            copyName, new Deployment(copyName, connector, placement, division, history, yaml.place()))
                     != null) {
                 throw yaml.fault("the name '" + copyName + "' is deployed twice");
             }
+        }
+    }
+
+    private static @Nullable Recording history(Yaml yaml, Map<String, Yaml> keys) {
+        Yaml time = keys.get("history");
+        if (time == null) {
+            if (keys.containsKey("historyKey")) {
+                throw yaml.fault("'historyKey' goes with 'history'");
+            }
+            return null;
+        }
+        long millis = Times.parse(time.text()).orElseThrow(() -> time.fault("'history' is a time, such as 30s"));
+        try {
+            return new Recording(millis, text(keys, "historyKey"));
+        } catch (IllegalArgumentException e) {
+            throw yaml.fault(String.valueOf(e.getMessage()));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.History;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
@@ -19,6 +20,7 @@ import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator can ask of any server. Requests and replies are records whose JSON form is the admin API. Every
@@ -77,6 +79,16 @@ public interface ClusterAdmin {
 
     /** Tells the listener, on any thread, of saved steps until the result is run. The listener must not block. */
     Runnable trace(Trace request, Consumer<Trace.Step> listener);
+
+    default History.Page history(History request) {
+        return history(request, null);
+    }
+
+    /** @param scope null for all steps */
+    History.Page history(History request, History.@Nullable Scope scope);
+
+    /** Returns when no part has a step from before that time. */
+    History.Trimmed trimHistory(History.Trim request);
 
     /** Moves every copy off a server, and returns once it holds none. */
     Membership.Reply drain(Membership.Drain request);

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
+import dev.tidelock.model.TimesOfDay;
 import dev.tidelock.net.NoBugs;
 import java.nio.file.Path;
 import java.util.List;
@@ -132,7 +133,8 @@ class AdminTest {
         stop.run();
         assertThat(steps.remove()).satisfies(step -> {
             assertThat(step.negotiated()).isTrue();
-            assertThat(step.uses()).contains(new Trace.Use("put", "in", "\"box\""));
+            assertThat(step.uses()).contains(new Trace.Use("put", "in", "\"box\"", "tester", 1L));
+            assertThat(TimesOfDay.parse(String.valueOf(step.at()))).isPresent();
         });
         Describe.Reply picture = cluster.admin().describe(new Describe("seen"));
         assertThat(picture.nodes())

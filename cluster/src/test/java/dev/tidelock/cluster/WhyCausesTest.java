@@ -155,7 +155,7 @@ class WhyCausesTest {
         TestCluster.await(steps::size, count -> count > 0);
         stop.run();
         assertThat(steps.remove().uses())
-                .contains(new Trace.Use("put", "in", '"' + "é".repeat(127) + "... (402 bytes in all)"));
+                .contains(new Trace.Use("put", "in", '"' + "é".repeat(127) + "... (402 bytes in all)", "tester", 1L));
     }
 
     private static void send(String connector, String port, Consumer<Session> requests) {

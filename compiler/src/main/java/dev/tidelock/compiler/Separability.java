@@ -73,6 +73,14 @@ public final class Separability {
                 .toList();
     }
 
+    /** The put ports whose items reach only the {@code result} of a {@code jobs}. */
+    public List<String> resultPorts() {
+        return exceptions.keySet().stream()
+                .filter(port -> exceptions.get(port) == Routing.By.TICKET)
+                .sorted()
+                .toList();
+    }
+
     public Partitioning partitioning(int count, long epoch) {
         return new Partitioning(count, key, epoch, exceptions);
     }

@@ -206,6 +206,15 @@ public interface Admin {
     /** Moves that item to the dead letters in one step, if it still has the id that {@link #firstItem} gave. */
     void setAside(long deployment, String holder, String id, Consumer<FirstItem> saved);
 
+    /**
+     * Gives a part's history, with every step that has been answered. It gives nothing if the part is not here, or is frozen, since its
+     * successor may be running.
+     */
+    void history(long deployment, Consumer<Optional<HistoryReader>> saved);
+
+    /** Drops the steps that a part has recorded before that time. It answers false, and may have dropped some, unless the part runs or has ended. */
+    void trimHistory(long deployment, long epochMillis, Consumer<Boolean> saved);
+
     /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
     void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);
 

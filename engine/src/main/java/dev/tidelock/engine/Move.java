@@ -33,6 +33,9 @@ public record Move(
     /** For a port that the new deployment lacks. Its stock is kept, and a later deployment can have it. */
     public static final int NO_END = -1;
 
+    /** As the end: the new part's {@linkplain #history history}. */
+    public static final int INTO_HISTORY = -2;
+
     public static final long LATER = -1;
 
     /** As the total: the end is a cell, and the letter becomes its content. */
@@ -44,6 +47,11 @@ public record Move(
 
     public Move with(Letter read) {
         return new Move(kind, name, end, skip, count, total, read);
+    }
+
+    /** @param keepMillis how long the new deployment keeps steps, or 0 if it records none */
+    public static Move history(long keepMillis) {
+        return new Move(End.Kind.TAKE, Stock.HISTORY, INTO_HISTORY, 0, 0, keepMillis);
     }
 
     public static Move whole(Stock stock, int end) {

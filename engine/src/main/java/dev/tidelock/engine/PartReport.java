@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param outOfStep a buffer's halves disagree about what was saved. If that lasts, one of their shards has lost records.
  * @param inDoubt prepared rounds that wait for their decision
  * @param steps those decided here since the term began
+ * @param historyBytes null unless it records its steps, or has inherited some
  */
 public record PartReport(
         String connector,
@@ -24,7 +25,8 @@ public record PartReport(
         int inDoubt,
         long steps,
         List<EndReport> ends,
-        List<Blockage> blockages) {
+        List<Blockage> blockages,
+        @Nullable Long historyBytes) {
     /** Release 0.5.0 reports no blockages. */
     public PartReport {
         blockages = Objects.requireNonNullElse(blockages, List.of());
@@ -62,7 +64,7 @@ public record PartReport(
      * @param capacity of a buffer; otherwise 0
      * @param fullness of a buffer, from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      * @param overLimit whether it holds as many bytes as it may
-     * @param storageLimit of a buffer, if it has met one
+     * @param storageLimit of a buffer, if it has met one, or of a put port, if the history has
      * @param delay at the end by which a buffer's items leave the shard, if they are a backlog
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port

@@ -26,6 +26,9 @@ public record Stock(
         boolean figure,
         long diskBytes,
         @Nullable Span span) {
+    /** The name of a part's history, which goes from one deployment to the next beside the outcomes of its ports. No port has a colon. */
+    public static final String HISTORY = ":history";
+
     /** The numbers that a keyed buffer's contents may have, from {@code oldest} to before {@code next}. A change carries them over. */
     public record Span(long oldest, long next) {}
 
@@ -35,6 +38,10 @@ public record Stock(
 
     public Stock(End.Kind kind, String name, long items, long bytes, long front) {
         this(kind, name, items, bytes, front, false, 0);
+    }
+
+    public boolean isHistory() {
+        return name.equals(HISTORY);
     }
 
     /** The number that a buffer's next item gets. */

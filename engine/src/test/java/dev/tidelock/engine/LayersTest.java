@@ -33,9 +33,12 @@ class LayersTest {
             layer("fold", "store turn part end port"),
             layer("commit", "proto store link turn part end port"),
             layer("negotiate", "proto store link turn part end port commit"),
+            layer("history", "store turn part end"),
             layer("deploy", "store turn"),
             layer("move", "proto store link turn part deploy"),
-            layer("shard", "proto store link turn part end port buffer keyed fold commit negotiate deploy move"));
+            layer(
+                    "shard",
+                    "proto store link turn part end port buffer keyed fold commit negotiate history deploy move"));
 
     private static final JavaClasses ENGINE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  *     0 turns that off.
  * @param maxBytes its writers wait once the items in its buffers come to this. Null is no limit.
  * @param partitioning null unless it is a partition. The catalog's leader sets it, and no digest covers it.
+ * @param history null unless it records its steps
  */
 public record Settings(
         long patienceMs,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxBytes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partitioning partitioning) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partitioning partitioning,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recording history) {
     private static final long MOST_PATIENCE_MS = 60_000;
 
     public static final Settings DEFAULT = new Settings(1000, null);
@@ -36,15 +38,16 @@ public record Settings(
     }
 
     public Settings(long patienceMs, @Nullable Long maxBytes) {
-        this(patienceMs, maxBytes, null);
+        this(patienceMs, maxBytes, null, null);
     }
 
     @JsonCreator
     static Settings read(
             @JsonProperty("patienceMs") @Nullable Long patienceMs,
             @JsonProperty("maxBytes") @Nullable Long maxBytes,
-            @JsonProperty("partitioning") @Nullable Partitioning partitioning) {
-        return orDefaults(patienceMs, maxBytes).with(partitioning);
+            @JsonProperty("partitioning") @Nullable Partitioning partitioning,
+            @JsonProperty("history") @Nullable Recording history) {
+        return orDefaults(patienceMs, maxBytes).with(partitioning).withHistory(history);
     }
 
     public static Settings orDefaults(@Nullable Long patienceMs, @Nullable Long maxBytes) {
@@ -52,15 +55,19 @@ public record Settings(
     }
 
     public Settings withPatienceMs(long millis) {
-        return new Settings(millis, maxBytes, partitioning);
+        return new Settings(millis, maxBytes, partitioning, history);
     }
 
     public Settings withMaxBytes(long bytes) {
-        return new Settings(patienceMs, bytes, partitioning);
+        return new Settings(patienceMs, bytes, partitioning, history);
     }
 
     public Settings with(@Nullable Partitioning divided) {
-        return new Settings(patienceMs, maxBytes, divided);
+        return new Settings(patienceMs, maxBytes, divided, history);
+    }
+
+    public Settings withHistory(@Nullable Recording recording) {
+        return new Settings(patienceMs, maxBytes, partitioning, recording);
     }
 
     /** Those that differ from the defaults, in words. Stored digests cover them, so the wording must stay. */
@@ -71,6 +78,12 @@ public record Settings(
         }
         if (maxBytes != null) {
             chosen.add("max-bytes " + maxBytes);
+        }
+        if (history != null) {
+            chosen.add("history " + history.keepMs() + "ms");
+            if (history.key() != null) {
+                chosen.add("history-key " + history.key());
+            }
         }
         return chosen;
     }

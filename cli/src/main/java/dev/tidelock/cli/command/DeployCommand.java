@@ -5,6 +5,7 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Recording;
 import dev.tidelock.model.Settings;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,9 +55,24 @@ final class DeployCommand implements Callable<Integer> {
             paramLabel = "SIZE",
             converter = ByteSize.class,
             description =
-                    "Hold its writers back once its buffers hold this much, such as 50GiB. Default: what the disks allow.")
+                    "Hold its writers back once its buffers and its history hold this much, such as 50GiB. Default: what the disks allow.")
     @Nullable
     Long maxBytes;
+
+    @Option(
+            names = "--history",
+            paramLabel = "TIME",
+            description =
+                    "Record each step that completes a put or a take, or sets an item aside, and keep it so long, such as 30d. `history` prints them.")
+    @Nullable
+    Duration history;
+
+    @Option(
+            names = "--history-key",
+            paramLabel = "FIELD[,...]",
+            description = "Where values have the key that `history --key` finds, such as order.id.")
+    @Nullable
+    String historyKey;
 
     @Option(
             names = "--keep",
@@ -112,8 +128,12 @@ final class DeployCommand implements Callable<Integer> {
     }
 
     private Settings settings() {
+        if (history == null && historyKey != null) {
+            throw Failure.badInput("--history-key goes with --history");
+        }
         try {
-            return Settings.orDefaults(patience == null ? null : patience.toMillis(), maxBytes);
+            return Settings.orDefaults(patience == null ? null : patience.toMillis(), maxBytes)
+                    .withHistory(history == null ? null : new Recording(history.toMillis(), historyKey));
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));
         }

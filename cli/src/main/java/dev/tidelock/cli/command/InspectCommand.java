@@ -134,7 +134,8 @@ final class InspectCommand implements Callable<Integer> {
                         .distinct()
                         .toList(),
                 first.unconfirmed() || more.unconfirmed(),
-                more.next());
+                more.next(),
+                first.historyBytes());
     }
 
     private Inspect.BufferContent joined(Inspect.BufferContent first, Inspect.BufferContent more) {
@@ -173,6 +174,9 @@ final class InspectCommand implements Callable<Integer> {
         printItems(
                 deadLetters == null ? "An unknown number of dead letters" : Output.count(deadLetters, "dead letter"),
                 reply.deadLetters());
+        if (reply.historyBytes() != null) {
+            Output.line(HistoryCommand.size(reply.connector(), reply.historyBytes()));
+        }
         var subscribers = new SubscriberTable();
         reply.buffers().forEach(buffer -> subscribers.add(reply.connector(), buffer.name(), buffer.log()));
         subscribers.print();

@@ -24,6 +24,11 @@ final class Output {
         System.out.println(printable(text));
     }
 
+    /** As {@link #line}, but the text has its own line breaks. */
+    static void text(String text) {
+        System.out.print(printable(text));
+    }
+
     static void note(String text) {
         System.err.println(printable(text));
     }

@@ -51,6 +51,7 @@ public final class RootCommand {
             TopCommand.class,
             WhyCommand.class,
             TraceCommand.class,
+            HistoryCommand.class,
             InspectCommand.class,
             CollectCommand.class,
             BenchCommand.class,

@@ -259,6 +259,9 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static void printParts(ConnectorStatus connector) {
+        if (connector.historyBytes() != null) {
+            Output.line("\n" + HistoryCommand.size(connector.name(), connector.historyBytes()));
+        }
         Output.table("REGION,SHARD,SERVER,COPIES,NODES", connector.fragments(), fragment -> new Object[] {
             fragment.region(),
             fragment.shard(),

@@ -46,11 +46,13 @@ final class TraceCommand implements Runnable {
             Output.note("(" + Output.count(step.skipped(), "step") + " not shown)");
         }
         String uses = step.uses().stream()
-                .map(use ->
-                        use.kind() + " " + use.name() + (use.value() == null ? "" : " " + Output.oneLine(use.value())))
+                .map(use -> use.kind() + " " + use.name()
+                        + (use.client() == null ? "" : " by " + use.client() + " #" + use.seq())
+                        + (use.value() == null ? "" : " " + Output.oneLine(use.value())))
                 .collect(Collectors.joining(", "));
-        Output.line("%s%s on %s%s: %s"
+        Output.line("%s%s%s on %s%s: %s"
                 .formatted(
+                        step.at() == null ? "" : step.at() + " ",
                         step.step(),
                         step.partition() == null ? "" : " in @" + step.partition(),
                         step.server(),

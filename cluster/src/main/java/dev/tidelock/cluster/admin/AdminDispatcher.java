@@ -11,6 +11,7 @@ import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.History;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
@@ -163,6 +164,9 @@ public final class AdminDispatcher implements ClusterAdmin {
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
                     "partitions need all servers on release 0.6.0, and then `tidelock upgrade --finish`");
+        }
+        if (request.settings().history() != null) {
+            requireHistories(fresh());
         }
         return change(Controller.DEPLOY, subject, checked, DEPLOY_PATIENCE);
     }
@@ -467,6 +471,31 @@ public final class AdminDispatcher implements ClusterAdmin {
                 .map(all -> all.trace(start, listener))
                 .orElseGet(() ->
                         start.apply(catalog.requireDeployed(request.connector()).name(), listener));
+    }
+
+    @Override
+    public History.Page history(History request, History.@Nullable Scope scope) {
+        return histories(request.connector()).page(request, scope);
+    }
+
+    @Override
+    public History.Trimmed trimHistory(History.Trim request) {
+        return histories(request.connector()).trim(request);
+    }
+
+    /** A running part knows whether it has a successor. Of an undeployed name only the catalog does, and {@link #lookFor} then waits for it. */
+    private Histories histories(String connector) {
+        DeployCheck.requireName(connector);
+        return new Histories(() -> requireHistories(lookFor(connector).catalog()), calls, leaderCalls);
+    }
+
+    private static Catalog requireHistories(Catalog catalog) {
+        if (catalog.level() < Levels.TYPED) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "a history needs all servers on release 0.6.0, and then `tidelock upgrade --finish`");
+        }
+        return catalog;
     }
 
     /** Refreshes the view afterwards, so that this server routes by the change as soon as it has answered. */

@@ -72,6 +72,7 @@ final class Census {
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
     private final ListMultimap<Long, PartReport.Blockage> blockages = ArrayListMultimap.create();
+    private final ListMultimap<Long, Queries.HistoryUse> histories = ArrayListMultimap.create();
     private final Map<Long, String> asleep = new HashMap<>();
     private final List<Enrolment> members;
 
@@ -89,6 +90,8 @@ final class Census {
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             Objects.requireNonNullElse(survey.blocked(), List.<Queries.Blocked>of())
                     .forEach(blocked -> blockages.put(blocked.deployment(), blocked.blockage()));
+            Objects.requireNonNullElse(survey.histories(), List.<Queries.HistoryUse>of())
+                    .forEach(history -> histories.put(history.deployment(), history));
             asleep.putAll(survey.asleep());
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
@@ -476,6 +479,7 @@ final class Census {
                         fills.items(layout, buffer),
                         fills.log(layout, buffer)));
         List<BufferBacklog> backlogs = fills.backlogs(layout);
+        List<Queries.HistoryUse> history = histories.get(layout.id());
         Stream<String> problems = Streams.concat(
                 Stream.ofNullable(asleep.get(layout.id())),
                 backlogs.stream().flatMap(backlog -> Problems.heldBack(deployment, backlog).stream()),
@@ -484,6 +488,10 @@ final class Census {
                         .distinct(),
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
+                history.stream()
+                        .flatMap(use -> Stream.ofNullable(use.limit()))
+                        .distinct()
+                        .map(limit -> Problems.historyFull(deployment, limit)),
                 Problems.ofChange(deployment).stream(),
                 PartitionStatus.problems(catalog, deployment),
                 Problems.outsideSite(catalog, deployment));
@@ -497,6 +505,9 @@ final class Census {
                 backlogs,
                 Subject.connector(deployment.name()).versionIn(catalog),
                 problems.toList(),
-                PartitionStatus.of(deployment));
+                PartitionStatus.of(deployment),
+                history.isEmpty()
+                        ? null
+                        : history.stream().mapToLong(Queries.HistoryUse::bytes).sum());
     }
 }

@@ -9,7 +9,9 @@ import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;
+import dev.tidelock.compiler.Separability;
 import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.model.Recording;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,7 +57,19 @@ final class DeployCheck {
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);
         }
-        return new Controller.Checked(request, Digests.ofDeploy(meaning, request.placement(), request.settings()));
+        return new Controller.Checked(
+                withResultPorts(request), Digests.ofDeploy(meaning, request.placement(), request.settings()));
+    }
+
+    private static Deploy withResultPorts(Deploy request) {
+        Recording asked = request.settings().history();
+        return asked == null
+                ? request
+                : request.with(request.settings()
+                        .withHistory(new Recording(
+                                asked.keepMs(),
+                                asked.key(),
+                                new Separability(request.connector(), null).resultPorts())));
     }
 
     private static void checkPartitions(Deploy request) {

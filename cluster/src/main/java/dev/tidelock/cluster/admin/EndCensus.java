@@ -32,6 +32,7 @@ final class EndCensus {
     private final List<PartReport.Blockage> blockages = new ArrayList<>();
     private final Fills fills = new Fills();
     private final Set<Integer> silent;
+    private final List<Long> historyBytes = new ArrayList<>();
     private final Map<Integer, String> asleep = new HashMap<>();
 
     EndCensus(Layout layout, Collection<Integer> shards, Calls calls, LeaderCalls leaders, Duration patience) {
@@ -48,6 +49,9 @@ final class EndCensus {
                     }
                     part.all().forEach(end -> ends.put(new EndName(end.kind(), end.name()), end));
                     blockages.addAll(part.blockages());
+                    if (part.historyBytes() != null) {
+                        historyBytes.add(part.historyBytes());
+                    }
                     part.all().stream()
                             .filter(end -> end.kind() == End.Kind.POP || end.kind() == End.Kind.CELL)
                             .forEach(end -> holders.put(end.name(), shard));
@@ -89,6 +93,12 @@ final class EndCensus {
 
     List<PartReport.Blockage> blockages() {
         return blockages;
+    }
+
+    /** Null unless it has a history. */
+    @Nullable
+    Long historyBytes() {
+        return historyBytes.stream().reduce(Long::sum).orElse(null);
     }
 
     Collection<EndReport> all() {

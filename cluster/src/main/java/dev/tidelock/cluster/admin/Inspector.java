@@ -120,7 +120,8 @@ final class Inspector {
                         .toList(),
                 inWords(ends, Stream.concat(ends.silent().stream(), items.silent().stream())),
                 unconfirmed,
-                request.key() == null ? null : items.next());
+                request.key() == null ? null : items.next(),
+                ends.historyBytes());
     }
 
     Letters letters(Layout layout) {

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.control.place.RoomForFive;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.StorageLimit;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -86,6 +87,17 @@ final class Problems {
         return Optional.ofNullable(cause)
                 .map(text -> "buffer " + backlog.buffer() + " of " + deployment.name()
                         + " holds its writers back, since " + text);
+    }
+
+    static String historyFull(Deployment deployment, StorageLimit limit) {
+        return "the history of %s holds its writers back, since %s; `tidelock history %s --trim TIME` drops old steps"
+                .formatted(
+                        deployment.name(),
+                        switch (limit) {
+                            case MAX_BYTES -> "the connector has reached its --max-bytes";
+                            case DISK -> "a shard has no room for more of it";
+                        },
+                        deployment.name());
     }
 
     /** It goes by where the catalog has the copies, so a passing failover is none. */

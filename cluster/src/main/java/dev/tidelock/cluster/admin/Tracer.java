@@ -161,8 +161,7 @@ final class Tracer {
             skipped += Math.max(0, numbered.number() - cursor.shown - 1);
             // The numbers go back only if a shard is restored.
             cursor.shown = numbered.number();
-            Trace.Step step = numbered.step();
-            listener.accept(new Trace.Step(step.step(), step.negotiated(), step.server(), step.uses(), skipped));
+            listener.accept(numbered.step().afterSkipping(skipped));
             skipped = 0;
         }
     }

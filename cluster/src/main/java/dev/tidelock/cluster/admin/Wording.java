@@ -111,6 +111,14 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
     }
 
     private Why.Cause overLimit(String name, int shard) {
+        EndReport port = ends.get(End.Kind.PUT, name);
+        if (port != null && port.storageLimit() != null) {
+            return new Why.Cause(
+                    "over-limit",
+                    name,
+                    leaders.lastKnown(shard),
+                    Problems.historyFull(deployment, port.storageLimit()));
+        }
         Optional<String> stored = Stream.of(End.Kind.PUSH, End.Kind.POP)
                 .flatMap(kind -> Stream.ofNullable(ends.get(kind, name)))
                 .flatMap(end -> Stream.ofNullable(BufferBacklogs.side(end)))

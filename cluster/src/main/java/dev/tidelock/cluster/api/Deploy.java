@@ -72,6 +72,10 @@ public record Deploy(
         return new Deploy(name, connector, placement, settings, force, confirm, keep, drop, reuse, wanted);
     }
 
+    public Deploy with(Settings other) {
+        return new Deploy(name, connector, placement, other, force, confirm, keep, drop, reuse, partitions);
+    }
+
     /** The same for one partition. */
     public Deploy forPartition(String partition, @Nullable Partitioning partitioning) {
         return new Deploy(

@@ -44,7 +44,10 @@ public record Inspect(
             boolean unconfirmed,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Rest next) {}
+            Rest next,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long historyBytes) {}
 
     /**
      * A buffer and its oldest items.

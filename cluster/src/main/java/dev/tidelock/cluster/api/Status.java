@@ -121,6 +121,7 @@ public record Status(
      * @param partition null unless it is one
      * @param bufferedItems in the buffers that answered, without dead letters and the connector's own tokens; null from release 0.5.0
      * @param problems what an operator should mend, in words
+     * @param historyBytes in the parts that answered; null unless it has a history
      */
     public record ConnectorStatus(
             String name,
@@ -134,7 +135,10 @@ public record Status(
             List<String> problems,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Partition partition) {}
+            Partition partition,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long historyBytes) {}
 
     /**
      * Which partition a connector is.

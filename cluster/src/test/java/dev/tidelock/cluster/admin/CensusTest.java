@@ -85,6 +85,7 @@ class CensusTest {
                 null,
                 null,
                 null,
+                null,
                 null);
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
@@ -117,6 +118,7 @@ class CensusTest {
                 Set.of(),
                 "0.3.0",
                 1,
+                null,
                 null,
                 null,
                 null,
@@ -164,7 +166,7 @@ class CensusTest {
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
         var none = new Queries.Survey(
                 List.of(), List.of(), List.of(), Map.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null, null,
-                null);
+                null, null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -192,6 +194,7 @@ class CensusTest {
                 Set.of(),
                 "0.3.0",
                 1,
+                null,
                 null,
                 null,
                 null,

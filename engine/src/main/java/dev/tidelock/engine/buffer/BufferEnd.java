@@ -420,7 +420,8 @@ public final class BufferEnd extends OwnEnd {
     }
 
     /** To be called when all of the part's ends have been told whether they are {@linkplain #enclose enclosed}. */
-    void limitsChanged() {
+    @Override
+    public void limitsChanged() {
         judgeStorage();
         if (coupling != null && twin != null) {
             twin.changed();

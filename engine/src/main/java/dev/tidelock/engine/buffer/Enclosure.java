@@ -42,7 +42,7 @@ final class Enclosure {
         }
         BacklogQuota quota = part.backlog;
         Set<String> areLong = new HashSet<>();
-        boolean lacksDisk = false;
+        boolean lacksDisk = quota.historyLacksDisk();
         for (OwnEnd own : ends) {
             if (own instanceof BufferEnd end && quota.isLong(end.store)) {
                 areLong.add(end.buffer.name());
@@ -68,11 +68,7 @@ final class Enclosure {
                 end.enclose(enclosed.contains(Buffer.nameAt(end.definition.name())));
             }
         }
-        for (OwnEnd own : ends) {
-            if (own instanceof BufferEnd end) {
-                end.limitsChanged();
-            }
-        }
+        ends.forEach(OwnEnd::limitsChanged);
         part.account.review();
     }
 

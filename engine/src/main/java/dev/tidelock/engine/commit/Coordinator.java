@@ -210,6 +210,7 @@ public final class Coordinator {
             if (vote.getUsedCount() > 0) {
                 round.usedNames.put(piece, vote.getUsedList().iterator());
             }
+            round.completions.heard(piece, vote.getCompletedList());
             if (vote.hasLook()) {
                 round.farTakes.heard(piece, vote.getLook());
                 looks.heard(round, piece, vote.getPrefix(), vote.getLook());
@@ -426,6 +427,7 @@ public final class Coordinator {
         long[] usedTickets = new long[run.size()];
         Arrays.setAll(usedTickets, place -> Math.max(run.get(place).end().history.usedTicket, instantTicket));
         round.farTakes.skip(run);
+        round.completions.tell(region.part.witness, run);
         Runs.commit(region, run, true);
         for (int place = 0; place < run.size(); place++) {
             Hold hold = run.get(place);
@@ -445,6 +447,7 @@ public final class Coordinator {
             }
         }
         List<Hold> settled = round.farTakes.settle(holds);
+        round.completions.tell(region.part.witness, holds);
         for (int place = 0; place < holds.size(); place++) {
             Hold hold = holds.get(place);
             LiveEnd end = hold.end();

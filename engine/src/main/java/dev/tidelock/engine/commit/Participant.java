@@ -52,6 +52,12 @@ final class Participant {
         boolean inherited;
         boolean traced;
 
+        /** For its vote, if it is traced or recorded. */
+        List<Messages.Notice.Completed> completed = List.of();
+
+        /** See {@link FarCompletions#toldBytes}. */
+        long toldBytes;
+
         final Sight sight;
 
         /** What it saw when it was prepared, for its vote. */
@@ -138,6 +144,7 @@ final class Participant {
         }
         context.count(Counter.PREPARES);
         share.traced = wanted.getTraced();
+        describeCompletions(share);
         share.look = share.sight.look(context.ticket());
         boolean defers = wanted.getMayDefer()
                 && share.binding == null
@@ -173,7 +180,9 @@ final class Participant {
             if (finding.look().getBound()) {
                 context.count(Counter.LATE_BINDINGS);
                 save(share, false);
+                describeCompletions(share);
             }
+            vote.addAllCompleted(share.completed);
         }
         context.afterCommit(() -> relay.send(vote.build(), false));
     }
@@ -281,7 +290,8 @@ final class Participant {
                         share.record.round(),
                         share.record.route().reversed(),
                         prefix)
-                .setParticipantTerm(earlyTerm);
+                .setParticipantTerm(earlyTerm)
+                .addAllCompleted(share.completed);
         if (share.look != null) {
             vote.setLook(share.describe(share.look));
         }
@@ -292,6 +302,12 @@ final class Participant {
             vote.addAllUsed(share.binding.names(share.holds));
         }
         relay.send(vote.build(), !votesLast);
+    }
+
+    private void describeCompletions(Prepared share) {
+        if (share.traced || region.part.witness.records()) {
+            share.completed = FarCompletions.describe(share.holds, region.part.witness.records());
+        }
     }
 
     private int holdLongestPrefix(Prepared share, Needs needs, List<Messages.Need> wanted) {
@@ -322,7 +338,7 @@ final class Participant {
     }
 
     /** A step is judged whole, on the state before it. Returns whether it can be done. */
-    private static boolean holdStep(Prepared share, Needs needs, List<Messages.Need> wanted) {
+    private boolean holdStep(Prepared share, Needs needs, List<Messages.Need> wanted) {
         List<Hold> step = new ArrayList<>(wanted.size());
         List<Hold> onFolds = new ArrayList<>(0);
         for (Messages.Need need : wanted) {
@@ -336,6 +352,12 @@ final class Participant {
             if (hold.end() instanceof Fold) {
                 onFolds.add(hold);
             }
+        }
+        if (share.binding != null && region.part.witness.records()) {
+            if (!FarCompletions.fits(step, share.toldBytes)) {
+                return false;
+            }
+            share.toldBytes += FarCompletions.toldBytes(step);
         }
         step.forEach(met -> acquire(share, met));
         onFolds.forEach(hold -> requireNonNull(share.binding).acquire(hold, share.record.round()));

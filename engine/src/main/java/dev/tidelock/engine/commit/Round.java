@@ -55,6 +55,7 @@ public final class Round {
     final Sight sight;
 
     final FarTakes farTakes = new FarTakes();
+    final FarCompletions completions = new FarCompletions();
 
     final Places places = new Places();
 
@@ -187,6 +188,7 @@ public final class Round {
         }
         return first.step() + first.steps() <= prefix
                 && usedNames.isEmpty()
+                && !completions.hasTakenAlong()
                 && Runs.takeEqualTurns(run.size(), place -> run.get(place).end());
     }
 

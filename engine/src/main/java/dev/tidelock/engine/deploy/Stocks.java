@@ -12,6 +12,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Uncollected;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.HistoryStore;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyedStore;
@@ -77,6 +78,10 @@ public final class Stocks {
         part.orphans()
                 .forEach(kept -> stocks.add(new Stock(
                         kept.kind(), kept.name(), kept.items(), kept.packed().size(), 0)));
+        if (part.hasHistory()) {
+            HistoryStore history = part.history();
+            stocks.add(new Stock(End.Kind.TAKE, Stock.HISTORY, 0, history.heapBytes(), 0, false, history.diskBytes()));
+        }
         return stocks;
     }
 
@@ -148,7 +153,9 @@ public final class Stocks {
             EndStore stored = ends.get(new Key(move.kind(), move.name()));
             Effect.Orphan orphan = orphans.get(new Key(move.kind(), move.name()));
             List<Iterable<Effect>> run = runs.computeIfAbsent(move.end(), _ -> new ArrayList<>(1));
-            if (orphan != null) {
+            if (move.end() == Move.INTO_HISTORY) {
+                run.add(portion == Portion.CLIENTS ? List.of() : history(part, move.total()));
+            } else if (orphan != null) {
                 run.add(portion == Portion.CLIENTS ? List.of() : adopt(orphan, move.end()));
             } else if (stored == null) {
                 return null;
@@ -175,6 +182,13 @@ public final class Stocks {
             }
         }
         return new Packing(runs.values().stream().map(Iterables::concat).toList());
+    }
+
+    /** A part that has ended goes on dropping its steps, so its successor may keep them no longer. */
+    private static List<Effect> history(PartStore part, long keepMillis) {
+        List<Effect> effects = new ArrayList<>();
+        part.history().describeForHeir(part.stage() == Stage.DISCARDED ? 0 : keepMillis, effects::add);
+        return effects;
     }
 
     /** A shipment that begins with those effects. */

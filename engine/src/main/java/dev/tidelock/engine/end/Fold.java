@@ -33,6 +33,11 @@ public abstract class Fold extends LiveEnd {
     /** Adds the holds on ports that a hold on one of its lanes stands for, and changes nothing. Returns false if there are none. */
     public abstract boolean bind(Hold hold, List<Hold> bound);
 
+    /** Whether an item may reach its wire other than it was put. */
+    public boolean changesItems() {
+        return false;
+    }
+
     /** Called in place of offering a lane of one of its ports. */
     public abstract void noteChange(Lane client);
 

@@ -2,6 +2,7 @@ package dev.tidelock.engine.end;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.KeyedStore;
@@ -125,6 +126,22 @@ public abstract class OwnEnd extends LiveEnd {
         return isOverLimit();
     }
 
+    /** What its part's {@link dev.tidelock.engine.part.BacklogQuota} says may have changed. */
+    public void limitsChanged() {}
+
+    /** The operations that a use of a port completes, before it is {@linkplain #applied applied}. Null if it completes none. */
+    public @Nullable Completion completion(Hold use, int stride) {
+        return null;
+    }
+
+    /** For a use in steps that this part has decided. */
+    void witness(Hold use, int stride) {
+        Completion completion = region.part.witness.isListening() ? completion(use, stride) : null;
+        if (completion != null) {
+            region.part.witness.note(completion);
+        }
+    }
+
     /** Says whether its buffer or cell is on the way of a backlog that is at its limit. */
     public void enclose(boolean enclosed) {
         if (givesBacklog != enclosed && !kind().sink()) {
@@ -163,6 +180,7 @@ public abstract class OwnEnd extends LiveEnd {
         Effect.Use effect = effect(use);
         region.part.write(reference == null ? effect : reference);
         reference = null;
+        witness(use, 1);
         applied(use, effect, false);
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.engine.end;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.part.LivePart;
@@ -12,9 +13,11 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Journal;
+import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -316,7 +319,9 @@ public abstract class Region {
             }
         }
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
-        countSteps(stepId, 1);
+        if (part.witness.records()) {
+            holds.forEach(this::noteIfSetAside);
+        }
         if (!part.tracers.isEmpty() && !holds.isEmpty()) {
             List<TracedStep.Use> uses = holds.stream()
                     .filter(hold -> hold.role() != Hold.Role.REASON)
@@ -328,9 +333,32 @@ public abstract class Region {
                                             hold.end().definition.name(),
                                             hold.value())))
                             .stream())
+                    .map(use -> use.kind().port() ? use.by(part.witness.at(use.name())) : use)
                     .toList();
-            TracedStep step = new TracedStep(part.tracers.steps(), stepId, Journal.isNegotiated(stepId), uses);
+            TracedStep step = new TracedStep(
+                    part.tracers.steps() + 1, stepId, Journal.isNegotiated(stepId), part.timeOfDay.peek(), uses);
             context.afterCommit(() -> part.tracers.tell(step));
+        }
+        countSteps(stepId, 1);
+    }
+
+    private void noteIfSetAside(Hold hold) {
+        Value sealed = hold.value();
+        if (sealed != null
+                && hold.role() != Hold.Role.REASON
+                && hold.end().kind() == End.Kind.PUSH
+                && hold.end().definition.node() == End.NO_NODE) {
+            DeadLetter letter = DeadLetter.open(sealed);
+            if (letter.cause() != null) {
+                part.witness.note(new Completion(
+                        Completion.Kind.ASIDE,
+                        letter.cause().buffer(),
+                        "",
+                        0,
+                        hold.stepId(),
+                        1,
+                        List.of(letter.item())));
+            }
         }
     }
 
@@ -341,6 +369,7 @@ public abstract class Region {
         context.count(Counter.STEPS, count);
         part.steps += count;
         part.tracers.countSteps(count);
+        part.witness.stepsHappened(firstId, count);
     }
 
     public void send(int neighbour, Messages.Message.Builder message) {

@@ -43,6 +43,7 @@ public final class Runs {
                 writeWithReferences(region, run, sealed);
             }
             for (Hold use : uses) {
+                ((OwnEnd) use.end()).witness(use, stride);
                 ((OwnEnd) use.end()).applied(use, run, itemBytes, false);
             }
         }

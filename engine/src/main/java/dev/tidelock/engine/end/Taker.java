@@ -101,11 +101,13 @@ public abstract class Taker {
         source.flowedBytes += itemBytes;
         region.stepPlanned(true, true);
         if (region.part.tracers.isEmpty()) {
+            port.witness(use, 1);
             region.countSteps(run.firstStep(), run.count());
             return;
         }
         for (int place = 0; place < run.count(); place++) {
             Hold take = use.single(place);
+            port.witness(take, 1);
             region.stepHappened(List.of(Hold.of(source, Hold.Role.USE, place, take.stepId(), take.value()), take));
         }
     }

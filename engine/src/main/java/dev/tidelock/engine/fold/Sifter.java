@@ -83,6 +83,9 @@ final class Sifter {
     }
 
     private void run() {
+        if (region.part.isResting(run)) {
+            return;
+        }
         boolean hasTime = true;
         while (hasTime && !due.isEmpty() && !isWaiting()) {
             PutLane lane = due.remove();

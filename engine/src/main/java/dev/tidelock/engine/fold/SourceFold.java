@@ -27,6 +27,7 @@ final class SourceFold extends Fold {
     private final Map<Integer, Pipeline> ways = new HashMap<>();
 
     private boolean offersFailures;
+    private boolean changesItems;
 
     private final ProxyLanes<PutLane> lanes =
             new ProxyLanes<>((client, id) -> new PutLane(this, id, client, ways.get(client.end.index)));
@@ -39,6 +40,7 @@ final class SourceFold extends Fold {
             Pipeline ahead = byNode.remove(node.index);
             if (ahead != null) {
                 offersFailures |= !ahead.hasFilter();
+                changesItems |= ahead.hasTransformer();
                 node.ends.forEach(end -> ways.put(end, ahead));
             }
             for (Fragment.Atom writer : node.writers) {
@@ -60,6 +62,11 @@ final class SourceFold extends Fold {
     @Override
     public @Nullable Lane lane(int id) {
         return lanes.get(id);
+    }
+
+    @Override
+    public boolean changesItems() {
+        return changesItems;
     }
 
     @Override

@@ -52,8 +52,10 @@ final class Drops {
         this.allowance = new Allowance(region.context);
         this.nextTurn = new Chore(work -> region.context.timers.after(0, work), this::resume);
         Wiring wiring = new Wiring(region.own.fragment);
+        // Whoever decides a step records its put.
+        boolean isRecorded = region.part.store.part().settings().history() != null;
         for (LiveEnd end : region.own.ends) {
-            if (end.kind().source() && end.fold == null && !end.definition.stamps()) {
+            if (end.kind().source() && end.fold == null && !end.definition.stamps() && !isRecorded) {
                 List<Pipeline> found = wiring.filteredWays(end.definition.node());
                 if (!found.isEmpty()) {
                     ways.put(end, found);

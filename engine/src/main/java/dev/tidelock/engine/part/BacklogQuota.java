@@ -53,7 +53,12 @@ public final class BacklogQuota {
     private boolean lacksDisk;
     private List<String> marks = List.of();
 
+    private long historyBytes;
+    private long historyDiskBytes;
+    private boolean historyHasMemory = true;
+
     // What the other parts last said.
+    private long othersHistoryBytes;
     private long othersBytes;
     private boolean othersLackDisk;
     private List<String> othersMarks = List.of();
@@ -75,10 +80,11 @@ public final class BacklogQuota {
 
     private static long heldBytes(PartStore store) {
         return store.ends().stream()
-                .map(EndStore::items)
-                .distinct()
-                .mapToLong(Items::bytes)
-                .sum();
+                        .map(EndStore::items)
+                        .distinct()
+                        .mapToLong(Items::bytes)
+                        .sum()
+                + (store.hasHistory() ? store.history().bytes() : 0);
     }
 
     /** The watcher is run when any answer may have changed. */
@@ -102,7 +108,8 @@ public final class BacklogQuota {
     /** Empty unless the connector has a limit or goes on in another part. */
     public Optional<BacklogUse> use() {
         return isSpread || isLimited()
-                ? Optional.of(new BacklogUse(part.connector(), part.deployment(), bytes, maxBytes, lacksDisk, marks))
+                ? Optional.of(new BacklogUse(
+                        part.connector(), part.deployment(), bytes, maxBytes, lacksDisk, marks, historyBytes))
                 : Optional.empty();
     }
 
@@ -117,6 +124,49 @@ public final class BacklogQuota {
                         || hasCrossed(mostBytesForWork - othersBytes, before))) {
             review.schedule();
         }
+    }
+
+    /**
+     * Takes the figures of the part's history. Returns whether a {@link #limitOfPuts} may have changed.
+     *
+     * @param hasMemory whether the shard has room to list more of its blocks
+     */
+    public boolean setHistory(long newBytes, long diskBytes, boolean hasMemory) {
+        StorageLimit before = limitOfPuts(false);
+        StorageLimit ofResults = limitOfPuts(true);
+        if (historyLacksDisk() != (!hasMemory || isTooMuchForDisk(diskBytes))) {
+            review.schedule();
+        }
+        add(newBytes - historyBytes);
+        historyBytes = newBytes;
+        historyDiskBytes = diskBytes;
+        historyHasMemory = hasMemory;
+        return before != limitOfPuts(false) || ofResults != limitOfPuts(true);
+    }
+
+    public boolean historyLacksDisk() {
+        return !historyHasMemory || isTooMuchForDisk(historyDiskBytes);
+    }
+
+    /**
+     * Why the puts of a connector that records its steps wait, or null. Every put adds to a history, whichever way its item takes. A small
+     * one closes no port, so that a backlog alone keeps out only what it always does, and not the partners of a join.
+     *
+     * @param ofResults whether they end work that is under way, and so go on until the connector is overdrawn
+     */
+    public @Nullable StorageLimit limitOfPuts(boolean ofResults) {
+        long allHistoryBytes = historyBytes + othersHistoryBytes;
+        boolean isAtLimit = ofResults ? bytes + othersBytes >= mostBytesForMoves : bytes >= partBytes;
+        if (isAtLimit && allHistoryBytes > maxBytes / SHORT_BUFFERS_SHARE) {
+            return StorageLimit.MAX_BYTES;
+        }
+        boolean lacksRoom = ofResults ? isDiskFull() : historyLacksDisk() || othersLackDisk;
+        return lacksRoom && allHistoryBytes > 0 ? StorageLimit.DISK : null;
+    }
+
+    /** Puts of so many bytes can be recorded before the connector's limit holds them back. */
+    public long roomForPuts() {
+        return Math.max(partBytes - bytes, maxBytes / SHORT_BUFFERS_SHARE - historyBytes - othersHistoryBytes);
     }
 
     private boolean hasCrossed(long limitBytes, long bytesBefore) {
@@ -221,6 +271,8 @@ public final class BacklogQuota {
         quotas.noteHeld(bytes);
         if (others != null) {
             othersBytes = others.stream().mapToLong(BacklogUse::bytes).sum();
+            othersHistoryBytes =
+                    others.stream().mapToLong(BacklogUse::historyBytes).sum();
             othersLackDisk = others.stream().anyMatch(BacklogUse::lacksDisk);
             othersMarks = others.stream().flatMap(use -> use.marks().stream()).toList();
             if (isLimited()) {

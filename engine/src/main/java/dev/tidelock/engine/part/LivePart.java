@@ -50,6 +50,7 @@ public final class LivePart {
     public final Account account;
     public final BacklogQuota backlog;
     public final Tracers tracers;
+    public final Witness witness;
     public final Revisions revisions;
 
     /** Those that keep effects from the log, and so must see each that would overtake them. */
@@ -70,6 +71,9 @@ public final class LivePart {
     private long idleSteps;
     private boolean removed;
 
+    /** Null unless it {@linkplain #holdSteps holds its steps}. */
+    private @Nullable Set<Chore> held;
+
     /** Whether it is among {@link Context#news}, which spares each effect a look there. */
     private boolean hasNews;
 
@@ -87,6 +91,7 @@ public final class LivePart {
                 .filter(stored -> stored.end().kind() == End.Kind.PUT)
                 .count();
         this.tracers = new Tracers(store.location().origin(), store.steps());
+        this.witness = new Witness(tracers);
         this.hasLog = store.keyed().stream().anyMatch(buffer -> buffer.log != null);
         this.partLocations = new PartLocations(store);
         this.clock = new LogicalClock(this);
@@ -135,6 +140,11 @@ public final class LivePart {
     /** Whether it still talks to its neighbours, as a stopped part must until its rounds are over. */
     public boolean isAlive() {
         return store.stage() != Stage.DISCARDED && store.stage() != Stage.LEFT && !removed;
+    }
+
+    /** Whether it must not change any more. */
+    public boolean isGone() {
+        return removed || store.stage() == Stage.LEFT;
     }
 
     /** Gives the listener every effect from now on. */
@@ -243,7 +253,23 @@ public final class LivePart {
         allowIdleSteps(IDLE_STEPS + 2L * changedInRecord.length);
     }
 
+    /** While its history cannot take another step, all its regions rest. */
+    public void holdSteps(boolean holds) {
+        Set<Chore> waiting = held;
+        if (holds != (waiting != null)) {
+            held = holds ? new LinkedHashSet<>() : null;
+            if (waiting != null) {
+                waiting.forEach(Chore::schedule);
+            }
+        }
+    }
+
+    /** If so, the region is run again when its rest is over. */
     public boolean isResting(Chore region) {
+        if (held != null) {
+            held.add(region);
+            return true;
+        }
         return !resting.isEmpty() && resting.contains(region);
     }
 

@@ -45,7 +45,7 @@ public final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
-    /** Whether requests wait only for the client to say done. */
+    /** Whether requests wait only for the client to say done, or for room in the history. */
     private boolean heldBack;
 
     /** Whether requests wait only for a cancelled one before them to be refused. */
@@ -188,7 +188,7 @@ public final class ClientLane extends Lane {
 
     @Override
     public long limit() {
-        return aside || kept.isOverLimit() ? position() : Math.max(waiting.limit(), position());
+        return aside || isAtLimit() ? position() : Math.max(waiting.limit(), position());
     }
 
     @Override
@@ -537,6 +537,10 @@ public final class ClientLane extends Lane {
         }
     }
 
+    private boolean isAtLimit() {
+        return kept.isOverLimit() || port.storageLimit() != null;
+    }
+
     /** Tells the port whether it looks as if no request waited here, though one does. */
     private void reviewHeldBack() {
         if (behindCancelled != (waiting.limit() <= position() && arrived() > 1)) {
@@ -544,7 +548,7 @@ public final class ClientLane extends Lane {
             port.lanesBehindCancelled += behindCancelled ? 1 : -1;
             port.noteAwaited();
         }
-        if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
+        if (heldBack != (isAtLimit() && arrived() > 0)) {
             heldBack = !heldBack;
             port.lanesOverLimit += heldBack ? 1 : -1;
             port.changed();

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
@@ -18,6 +20,7 @@ import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Recording;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
@@ -55,6 +59,9 @@ public final class PortEnd extends OwnEnd {
     int lanesBehindCancelled;
 
     private long waitingBytes;
+
+    /** Null unless its puts wait, since the history would grow. */
+    private @Nullable StorageLimit storageLimit;
 
     final AwaitedClients awaited = new AwaitedClients(this);
     final Bearers bearers = new Bearers(region.context);
@@ -322,6 +329,49 @@ public final class PortEnd extends OwnEnd {
         return lanesOverLimit > 0;
     }
 
+    public @Nullable StorageLimit storageLimit() {
+        return storageLimit;
+    }
+
+    @Override
+    public boolean holdsWritersBack() {
+        return isOverLimit() || storageLimit != null;
+    }
+
+    @Override
+    public void limitsChanged() {
+        Recording history = region.part.store.part().settings().history();
+        StorageLimit limit = history == null || kind() != End.Kind.PUT
+                ? null
+                : region.part.backlog.limitOfPuts(history.resultPorts().contains(definition.name()));
+        if (limit != storageLimit) {
+            storageLimit = limit;
+            lanes().forEach(ClientLane::refresh);
+            changed();
+        }
+    }
+
+    @Override
+    public @Nullable Completion completion(Hold use, int stride) {
+        if (use.role() != Hold.Role.USE || use.refusal() != null || !(use.lane() instanceof ClientLane lane)) {
+            return null;
+        }
+        List<Value> values = use.isRun() ? use.run() : List.of(requireNonNull(use.value()));
+        if (definition.stamps()) {
+            values = LongStream.rangeClosed(use.index(), use.lastIndex())
+                    .mapToObj(seq -> requireNonNull(lane.waiting.own(seq).value))
+                    .toList();
+        }
+        return new Completion(
+                kind() == End.Kind.PUT ? Completion.Kind.PUT : Completion.Kind.TAKE,
+                definition.name(),
+                lane.ledger.client(),
+                use.index(),
+                use.stepId(),
+                stride,
+                values);
+    }
+
     @Override
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         ClientLane lane = (ClientLane) requireNonNull(use.lane());
@@ -344,7 +394,9 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public long runBytes() {
-        long bytes = Long.MAX_VALUE;
+        long bytes = kind() == End.Kind.PUT && region.part.witness.records()
+                ? region.part.backlog.roomForPuts()
+                : Long.MAX_VALUE;
         for (int turn = 0; choice(turn) instanceof ClientLane lane; turn++) {
             bytes = Math.min(bytes, lane.kept.roomBytes());
         }

@@ -15,6 +15,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.fold.Folding;
+import dev.tidelock.engine.history.StepHistory;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.port.ClientLane;
@@ -59,6 +60,9 @@ final class AssembledPart {
 
     final boolean ended;
 
+    /** Null unless it records its steps, or has inherited some. */
+    final @Nullable StepHistory history;
+
     private final PartMemory partMemory;
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
@@ -81,6 +85,7 @@ final class AssembledPart {
             addRegions();
         }
         buffers = new Buffers(live, ends);
+        history = StepHistory.concerns(store) ? new StepHistory(live, ends) : null;
         if (!live.isAlive()) {
             giveUpMemory();
         }
@@ -168,6 +173,9 @@ final class AssembledPart {
             return;
         }
         keyed.values().forEach(KeyedBuffer::beforeStage);
+        if (history != null) {
+            history.endPage();
+        }
         if (stage == Stage.DISCARDED || stage == Stage.LEFT) {
             giveUpMemory();
         }

@@ -44,7 +44,8 @@ final class Inspection {
                         .filter(end -> !(end.region instanceof KeyedBuffer))
                         .map(end -> report(part, end))
                         .toList(),
-                part.blockages());
+                part.blockages(),
+                part.history == null ? null : part.store.history().bytes());
     }
 
     static void why(AssembledRegion region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
@@ -141,7 +142,7 @@ final class Inspection {
                 end.holdsWritersBack(),
                 end instanceof BufferEnd buffered
                         ? (keyed == null ? buffered.storageLimit() : keyed.storageLimit())
-                        : null,
+                        : end instanceof PortEnd port ? port.storageLimit() : null,
                 end instanceof BufferEnd buffered && !end.store.isBehindFace()
                         ? (keyed == null ? backlog(part, buffered) : keyed.delay(buffered))
                         : null,

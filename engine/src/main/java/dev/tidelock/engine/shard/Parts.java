@@ -12,6 +12,7 @@ import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.FirstItem;
+import dev.tidelock.engine.HistoryReader;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.Opening;
@@ -31,6 +32,8 @@ import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.deploy.Verdicts;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.history.Excerpt;
+import dev.tidelock.engine.history.StepHistory;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.move.Moves;
@@ -487,7 +490,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             Part definition = part.store.part();
             long bytes = part.weight();
             Stocks.withdraw(part.store, part.live::write);
-            if (definition.fragments().isEmpty() || bytes > LIGHT_BYTES) {
+            if (definition.fragments().isEmpty() || bytes > LIGHT_BYTES || part.store.hasHistory()) {
                 part.enter(Stage.DISCARDED);
                 letGo(part);
                 add(part.store);
@@ -633,6 +636,25 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                     kind,
                     name,
                     found -> answer.accept(found.withShards(partLocations::shardOf)));
+        }
+    }
+
+    @Override
+    public void history(long deployment, Consumer<Optional<HistoryReader>> saved) {
+        Optional<HistoryReader> reader = Optional.ofNullable(parts.get(deployment))
+                .filter(part -> part.store.stage() != Stage.FROZEN)
+                .map(part -> part.history == null ? Excerpt.NONE : part.history.reader());
+        context.afterCommit(() -> saved.accept(reader));
+    }
+
+    @Override
+    public void trimHistory(long deployment, long epochMillis, Consumer<Boolean> saved) {
+        AssembledPart part = parts.get(deployment);
+        StepHistory history = part == null ? null : part.history;
+        if (part == null || history == null) {
+            context.afterCommit(() -> saved.accept(part != null));
+        } else {
+            part.run(() -> history.trim(epochMillis, saved));
         }
     }
 

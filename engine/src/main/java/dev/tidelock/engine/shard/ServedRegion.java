@@ -163,7 +163,7 @@ final class ServedRegion extends AssembledRegion {
                 && !output().mayHaveUnseen(awaitingItems.firstEntry().getKey())) {
             awaitingItems.pollFirstEntry().getValue().run();
         }
-        if (!ready.isEmpty() && part.isRunning()) {
+        if (!ready.isEmpty() && part.isRunning() && !isResting()) {
             if (output().isBlocked()) {
                 output().needRefused();
             } else {

@@ -412,6 +412,39 @@ public sealed interface Effect {
     /** When the last item came that a log has dropped, and its newest. Each is {@link LogStore#NEVER} if there is none. */
     record LogTimes(int end, long droppedMillis, long newestMillis) implements OnLog {}
 
+    /** A change to the part's {@link HistoryStore}. All need level 3. */
+    sealed interface OnHistory extends Effect {}
+
+    /** Adds to the history's tail. */
+    record RecordSteps(List<Value> items) implements OnHistory {}
+
+    /** The tail's first items become this block's chunk, which each copy writes from its own memory. */
+    record SealSteps(HistoryBlock block) implements OnHistory {}
+
+    /** Adds a block whose files must come by another way. */
+    record AddBlock(HistoryBlock block) implements OnHistory {
+        @Override
+        public List<Chunk> chunks() {
+            return block.chunks();
+        }
+    }
+
+    /** The first loose indexes become this chunk, which each copy writes from its own memory. */
+    record SealIndexes(Chunk chunk) implements OnHistory {}
+
+    /**
+     * How much time the history's leaders have measured.
+     *
+     * @param keepMillis how long the steps in its tail are to be kept, if the part has no setting for that
+     */
+    record HistoryClock(long nanos, long keepMillis) implements OnHistory {}
+
+    /** Drops the blocks that are due by that clock. */
+    record ExpireSteps() implements OnHistory {}
+
+    /** Drops so many of the tail's first items, and the blocks' steps before that {@linkplain HistoryBlock.Bounds time}. */
+    record TrimSteps(long time, int tailItems) implements OnHistory {}
+
     /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}
 

@@ -107,6 +107,13 @@ public final class Format {
     static final int PAGE_QUEUE = 128;
     static final int ADD_EXTENT = 129;
     static final int JOIN_EXTENTS = 130;
+    static final int RECORD_STEPS = 204;
+    static final int SEAL_STEPS = 205;
+    static final int ADD_BLOCK = 206;
+    static final int SEAL_INDEXES = 207;
+    static final int HISTORY_CLOCK = 208;
+    static final int EXPIRE_STEPS = 209;
+    static final int TRIM_STEPS = 210;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

@@ -46,6 +46,9 @@ public final class PartStore {
     private final Sharing ofItems = new Sharing();
     private final Sharing ofOutcomes = new Sharing();
     private final Sharing ofCells = new Sharing();
+    /** Null until it is needed. */
+    private @Nullable HistoryStore history;
+
     private Stage stage = Stage.RUNNING;
     private List<String> savesForSuccessor = List.of();
     private long steps;
@@ -203,6 +206,18 @@ public final class PartStore {
         ofCells.interrupt();
     }
 
+    public HistoryStore history() {
+        if (history == null) {
+            history = new HistoryStore();
+        }
+        return history;
+    }
+
+    /** Whether its history has any step. */
+    public boolean hasHistory() {
+        return history != null && !history.isEmpty();
+    }
+
     public List<KeyedStore> keyed() {
         return keyed;
     }
@@ -253,6 +268,9 @@ public final class PartStore {
     public void forEachOutcomeChunk(Consumer<Chunk> work) {
         ends.forEach(end -> end.forEachChunkOfClients(work));
         orphans.forEach(orphan -> orphan.chunks().forEach(work));
+        if (history != null) {
+            history.forEachChunk(work);
+        }
     }
 
     /** Whether the round is later than every round of its coordinator that was ever prepared here. */
@@ -299,6 +317,7 @@ public final class PartStore {
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
             case Effect.OnTable change ->
                 requireNonNull(ends.get(change.end()).keyed).apply(change);
+            case Effect.OnHistory change -> history().apply(change);
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
             case Effect.Credit credit -> ends.get(credit.end()).setCredit(credit);
             case Effect.Revision revision -> revisions.put(revision.neighbour(), revision);
@@ -416,6 +435,9 @@ public final class PartStore {
             }
         }
         keyed.forEach(buffer -> buffer.describeTable(buffer.face().index(), runs.get()));
+        if (history != null) {
+            history.describe(runs.get());
+        }
         Consumer<Effect> out = runs.get();
         if (steps > 0) {
             out.accept(new Effect.Steps(steps));

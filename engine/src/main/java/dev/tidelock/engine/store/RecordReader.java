@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
@@ -127,6 +128,13 @@ public final class RecordReader {
             case Format.APPEND_OUTCOMES ->
                 new Effect.AppendOutcomes(
                         end(), small(), new OutcomeChunk(chunk(), small(), in.readBytes(), list(this::chunk)), small());
+            case Format.RECORD_STEPS -> new Effect.RecordSteps(items());
+            case Format.SEAL_STEPS -> new Effect.SealSteps(block());
+            case Format.ADD_BLOCK -> new Effect.AddBlock(block());
+            case Format.SEAL_INDEXES -> new Effect.SealIndexes(chunk());
+            case Format.HISTORY_CLOCK -> new Effect.HistoryClock(number(), number());
+            case Format.EXPIRE_STEPS -> new Effect.ExpireSteps();
+            case Format.TRIM_STEPS -> new Effect.TrimSteps(number(), small());
             case Format.SELECT -> new Effect.Select(number());
             case Format.SAVE_AT -> new Effect.SaveAt(list(in::readString));
             case Format.SAVE_FOR_SUCCESSOR -> new Effect.SaveForSuccessor(list(in::readString));
@@ -235,6 +243,21 @@ public final class RecordReader {
             items[place] = requireNonNull(value());
         }
         return new Effect.Run(lastStep, count, stride, source, sinks, fingerprints.build(), Arrays.asList(items));
+    }
+
+    private HistoryBlock block() throws IOException {
+        Chunk chunk = chunk();
+        var bounds = new HistoryBlock.Bounds(number(), number(), number(), number(), small());
+        long sealedNanos = number();
+        long keepMillis = number();
+        Value index = value();
+        return new HistoryBlock(
+                chunk,
+                bounds,
+                sealedNanos,
+                keepMillis,
+                index,
+                index == null ? new ChunkIo.Place(chunk(), small()) : null);
     }
 
     private Effect.Leg leg() throws IOException {

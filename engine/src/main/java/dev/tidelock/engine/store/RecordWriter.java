@@ -146,6 +146,7 @@ public final class RecordWriter {
                 chunks(outcomes.sources());
                 numbers(skip);
             }
+            case Effect.OnHistory change -> history(change);
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
             case Effect.SaveAt saving -> ports(Format.SAVE_AT, saving.ports());
             case Effect.SaveForSuccessor saving -> ports(Format.SAVE_FOR_SUCCESSOR, saving.ports());
@@ -340,6 +341,39 @@ public final class RecordWriter {
                     chunks(orphan.chunks());
                 }
             }
+        }
+    }
+
+    private void history(Effect.OnHistory change) throws IOException {
+        switch (change) {
+            case Effect.RecordSteps(List<Value> items) -> {
+                numbers(Format.RECORD_STEPS, items.size());
+                for (Value item : items) {
+                    value(item);
+                }
+            }
+            case Effect.SealSteps seal -> block(Format.SEAL_STEPS, seal.block());
+            case Effect.AddBlock add -> block(Format.ADD_BLOCK, add.block());
+            case Effect.SealIndexes seal -> {
+                number(Format.SEAL_INDEXES);
+                chunk(seal.chunk());
+            }
+            case Effect.HistoryClock clock -> numbers(Format.HISTORY_CLOCK, clock.nanos(), clock.keepMillis());
+            case Effect.ExpireSteps _ -> number(Format.EXPIRE_STEPS);
+            case Effect.TrimSteps trim -> numbers(Format.TRIM_STEPS, trim.time(), trim.tailItems());
+        }
+    }
+
+    private void block(int tag, HistoryBlock block) throws IOException {
+        number(tag);
+        chunk(block.chunk());
+        HistoryBlock.Bounds bounds = block.bounds();
+        numbers(bounds.firstTime(), bounds.lastTime(), bounds.leastStep(), bounds.mostStep(), bounds.fields());
+        numbers(block.sealedNanos(), block.keepMillis());
+        value(block.looseIndex());
+        if (block.sealedIndex() != null) {
+            chunk(block.sealedIndex().chunk());
+            number(block.sealedIndex().index());
         }
     }
 

@@ -102,6 +102,9 @@ public final class Spill {
                 part.keyed().forEach(buffer -> buffer.rows().inHeap().forEach(row -> row.heapItems.forEach(once)));
                 part.keyed().forEach(buffer -> buffer.queues().forEachLoose(once));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
+                if (part.hasHistory()) {
+                    part.history().tail().forEach(once);
+                }
             }
         }
     }

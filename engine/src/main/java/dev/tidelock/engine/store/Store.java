@@ -171,11 +171,21 @@ public final class Store {
                     OutcomeFormat.pack(end(seal.end()).ledger(seal.lane()).loose(seal.count())));
         } else if (effect instanceof Effect.NamesRun run && run.rows() != null) {
             sink.save(run.chunk(), List.of(run.rows()));
+        } else if (effect instanceof Effect.SealSteps(HistoryBlock block)) {
+            sink.save(
+                    block.chunk(),
+                    first(block.chunk(), requireNonNull(selected).history().tail()));
+        } else if (effect instanceof Effect.SealIndexes(Chunk chunk)) {
+            sink.save(chunk, first(chunk, requireNonNull(selected).history().looseIndexes()));
         } else if (effect instanceof Effect.Bundle bundle) {
             seal(bundle, sink);
             return;
         }
         apply(effect);
+    }
+
+    private static List<Value> first(Chunk chunk, List<Value> items) {
+        return List.copyOf(items.subList(0, chunk.count()));
     }
 
     /** For a tally that has just been applied. What this copy has heard of a clock goes with it through a change. */
@@ -247,6 +257,13 @@ public final class Store {
                         holders.add(part.part().connector() + " " + end.end().name());
                     }
                 })));
+        parts().stream()
+                .filter(PartStore::hasHistory)
+                .forEach(part -> part.history().forEachChunk(chunk -> {
+                    if (wanted.test(chunk)) {
+                        holders.add(part.part().connector() + " history");
+                    }
+                }));
         return List.copyOf(holders);
     }
 

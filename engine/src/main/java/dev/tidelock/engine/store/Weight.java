@@ -40,6 +40,7 @@ public final class Weight {
         }
         return bytes[0]
                 + part.keyed().stream().mapToLong(KeyedStore::rowHeapBytes).sum()
+                + (part.hasHistory() ? part.history().heapBytes() : 0)
                 - part.sharedBytes();
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -130,7 +132,8 @@ class StoredFormatsTest {
                                 Effect.Note.class,
                                 Effect.OnTable.class,
                                 Effect.OnQueue.class,
-                                Effect.OnLog.class)
+                                Effect.OnLog.class,
+                                Effect.OnHistory.class)
                         .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
                         .filter(Class::isRecord)
                         .toList());
@@ -141,6 +144,12 @@ class StoredFormatsTest {
         ByteString later = ByteString.copyFrom(new byte[] {(byte) (2 * (Format.VERSION + 1))});
         assertThatThrownBy(() -> RecordReader.read(later, _ -> {}))
                 .hasMessageContaining("format " + (Format.VERSION + 1));
+    }
+
+    private static HistoryBlock block(@Nullable Value looseIndex, ChunkIo.@Nullable Place sealedIndex) {
+        var bounds = new HistoryBlock.Bounds(1L << 60, 1L << 61, Long.MAX_VALUE, 0, -7);
+        return new HistoryBlock(
+                ChunkFormat.describe(List.of(), new byte[1]), bounds, -5, 30_000, looseIndex, sealedIndex);
     }
 
     /** No release's sample has a note or a token yet. */
@@ -171,6 +180,14 @@ class StoredFormatsTest {
                                 new Effect.SkipTakes(1, 2, 300),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2, 6),
                                 new Effect.Era(1, 6),
+                                new Effect.RecordSteps(List.of(Samples.BYTES, Samples.ORDER)),
+                                new Effect.SealSteps(block(Samples.BYTES, null)),
+                                new Effect.AddBlock(block(
+                                        null, new ChunkIo.Place(ChunkFormat.describe(List.of(), new byte[2]), 3))),
+                                new Effect.SealIndexes(ChunkFormat.describe(List.of(), new byte[1])),
+                                new Effect.HistoryClock(5, 30_000),
+                                new Effect.ExpireSteps(),
+                                new Effect.TrimSteps(1L << 60, 2),
                                 new Effect.NamesRun(1, 5, ChunkFormat.describe(List.of(), new byte[1]), Samples.BYTES),
                                 new Effect.NamesRun(1, 6, ChunkFormat.describe(List.of(), new byte[1]), null),
                                 new Effect.DropNames(1, 5, 4),

@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.History;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
@@ -99,6 +101,10 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
                 Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),
+                Map.entry("history", new Method<>(History.class, this::history)),
+                Map.entry(
+                        "history-trim",
+                        onConnector(History.Trim.class, History.Trim::connector, ClusterAdmin::trimHistory)),
                 Map.entry("status", new Method<>(Status.class, this::status)),
                 Map.entry("why", new Method<>(Why.class, this::why)),
                 Map.entry("demote", onCluster(Membership.Demote.class, ClusterAdmin::demote)),
@@ -203,6 +209,22 @@ public final class AdminApi implements AutoCloseable {
             requireAnyAdmin(grants);
         }
         return new Visibility(grants).of(cluster.status(request, grants::administers));
+    }
+
+    /** A token for a port sees what its own clients did there, and does not learn which other connectors there are. */
+    private History.Page history(History request, Grants grants) {
+        if (grants.administers(request.connector())) {
+            return cluster.history(request);
+        }
+        try {
+            return cluster.history(request, new History.Scope(grants::allows, grants.clients()));
+        } catch (ClusterException e) {
+            if (e.kind() == ClusterException.Kind.NOT_FOUND) {
+                throw Failure.FORBIDDEN.because("the token has no right on the connector '" + request.connector()
+                        + "', or on any of its ports");
+            }
+            throw e;
+        }
     }
 
     private Top.Reply top(Top request, Grants grants) {

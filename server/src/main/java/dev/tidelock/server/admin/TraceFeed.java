@@ -71,8 +71,7 @@ public final class TraceFeed {
         }
         try {
             var _ = accessGrant.grants();
-            reader.step(
-                    Json.write(new Trace.Step(step.step(), step.negotiated(), step.server(), step.uses(), skipped)));
+            reader.step(Json.write(step.afterSkipping(skipped)));
             skipped = 0;
         } catch (ApiException e) {
             fail(e);

@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deploys the connector, and moves it to another placement in the stages that {@link Admin} describes. */
@@ -202,7 +203,11 @@ final class Operator {
             // A deposed leader may not have seen the part drain. It never answers, and another is asked.
             var _ = admin.export(
                     part.deployment(),
-                    moves(counts.get(old.parts().indexOf(part)), all, heir, portion, uncrossed),
+                    Stream.concat(
+                                    moves(counts.get(old.parts().indexOf(part)), all, heir, portion, uncrossed)
+                                            .stream(),
+                                    uncrossed ? Stream.empty() : history(part, next, heir))
+                            .toList(),
                     portion,
                     answer);
         };
@@ -221,9 +226,18 @@ final class Operator {
                         }));
     }
 
+    /** Each old part's history goes to one of the new parts. */
+    private static Stream<Move> history(Part old, Plan next, Part heir) {
+        return Stream.ofNullable(next.settings().history())
+                .filter(_ ->
+                        heir.equals(next.parts().get(old.shard() % next.parts().size())))
+                .map(recording -> Move.history(recording.keepMs()));
+    }
+
     /** @param uncrossed whether these are the moves from writing halves, which follow all others */
     static List<Move> moves(List<Stock> own, List<Stock> all, Part heir, Portion portion, boolean uncrossed) {
         return own.stream()
+                .filter(stock -> !stock.isHistory())
                 .filter(stock -> portion != Portion.CLIENTS || stock.kind().port())
                 .filter(stock -> uncrossed == (stock.kind() == End.Kind.PUSH))
                 .map(stock -> move(stock, all, heir))

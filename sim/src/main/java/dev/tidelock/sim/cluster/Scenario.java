@@ -8,6 +8,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Recording;
 import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
 import dev.tidelock.treo.Treo;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A connector and a random placement of it. Items are distinct positive integers. */
 record Scenario(Connector connector, Plan plan) {
@@ -223,21 +225,29 @@ record Scenario(Connector connector, Plan plan) {
 
     /** Whether it is meant for early votes. A pledge lasts only while rounds overlap, so those need a steady load. */
     boolean isStream() {
-        return equals(STREAM);
+        return unrecorded().equals(STREAM);
     }
 
     /** Whether it is meant for runs, which need several requests of one client at a time. */
     boolean isStraight() {
-        return STRAIGHT.contains(this);
+        return STRAIGHT.contains(unrecorded());
     }
 
     /** Whether it is meant for requests that arrive, one by one, at ports which a round has found empty. */
     boolean isBroadcast() {
-        return equals(BROADCAST);
+        return unrecorded().equals(BROADCAST);
     }
 
     Plan placeAgain(long deployment, SplittableRandom random) {
         return placeAtRandom(connector, deployment, random).with(plan.settings());
+    }
+
+    Scenario withHistory(@Nullable Recording recording) {
+        return new Scenario(connector, plan.with(plan.settings().withHistory(recording)));
+    }
+
+    private Scenario unrecorded() {
+        return plan.settings().history() == null ? this : withHistory(null);
     }
 
     Scenario withPatience(long millis) {

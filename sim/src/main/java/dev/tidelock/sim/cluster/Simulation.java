@@ -6,6 +6,7 @@ import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Recording;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.HistoryChecker;
@@ -166,6 +167,38 @@ public final class Simulation {
             }
             return simulation.runWithFaults(
                     seed % 4 == 0 ? new Restorer(world, simulation.random.split(), true)::stop : () -> {});
+        });
+    }
+
+    /** As {@link #run}, on a connector of any kind that records its steps. Of five seeds, one has restores, one trims, and one keeps its steps briefly. */
+    public static Summary runRecorded(long seed) {
+        List<Function<SplittableRandom, Scenario>> draws = List.of(
+                Scenario::draw,
+                Scenario::drawStraight,
+                FoldedScenarios::draw,
+                FoldedScenarios::drawDeep,
+                Scenario::drawMixed,
+                Scenario::drawKeyed,
+                Scenario::drawCalls,
+                Scenario::drawLogged);
+        int course = Math.floorMod(seed, 5);
+        var recording = new Recording(course == 2 ? 1500 : 3_600_000, HistoryOracle.KEY);
+        Function<SplittableRandom, Scenario> draw = draws.get(Math.floorMod(seed, draws.size()));
+        return run(seed, Pace.ERRATIC, random -> draw.apply(random).withHistory(recording), simulation -> {
+            World world = simulation.world;
+            var oracle = new HistoryOracle(world, recording, simulation.random.split());
+            simulation.drains = false;
+            if (course == 1) {
+                oracle.trimWithin(SECOND);
+                oracle.trimWithin(3 * SECOND);
+            }
+            var _ = simulation.runWithFaults(
+                    course == 0 ? new Restorer(world, simulation.random.split(), true)::stop : () -> {});
+            oracle.check();
+            if (course == 2) {
+                oracle.checkExpiry();
+            }
+            return new Summary(world.network.digest(), true, world.counters());
         });
     }
 

@@ -296,7 +296,7 @@ class TinyLimitsTest {
 
         var reader = shard.cluster.host(shard.cluster.shardOf("out")).engine.admin();
         BacklogUse own = reader.backlogUses().getFirst();
-        var stale = new BacklogUse(own.connector(), own.deployment(), 9500, own.maxBytes(), false, List.of());
+        var stale = new BacklogUse(own.connector(), own.deployment(), 9500, own.maxBytes(), false, List.of(), 0);
         reader.limitBacklogs(UNLIMITED, Map.of(own.deployment(), List.of(stale)));
         shard.run(20, () -> {});
         in.put(item(1, 1000));

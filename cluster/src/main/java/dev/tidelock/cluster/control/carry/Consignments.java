@@ -15,10 +15,12 @@ import dev.tidelock.cluster.catalog.Heirs.Share;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.shard.order.Orders.Consignment;
 import dev.tidelock.cluster.shard.query.PartPorts;
+import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Recording;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -67,6 +69,7 @@ public final class Consignments {
             }
         }
         sendPorts(stocks, after.plan().parts().getFirst().shard());
+        sendHistories(stocks, after.plan());
     }
 
     /** For the ports' stocks alone. */
@@ -199,7 +202,7 @@ public final class Consignments {
     private void sendPorts(List<Found> stocks, int keeper) {
         Map<Layouts.EndName, Found> ports = new LinkedHashMap<>();
         stocks.stream()
-                .filter(found -> found.stock().kind().port())
+                .filter(found -> found.stock().kind().port() && !found.stock().isHistory())
                 .forEach(port -> ports.put(Layouts.EndName.of(port.stock()), port));
         ports.forEach((name, port) -> {
             Target target = targets.getOrDefault(name, new Target(keeper, Move.NO_END));
@@ -208,6 +211,18 @@ public final class Consignments {
                 closed.add(new Found(keeper, port.stock()));
             }
         });
+    }
+
+    /** Any part can keep any steps. Those that can stay on their shard do, so that no chunk is copied. */
+    private void sendHistories(List<Found> stocks, Plan after) {
+        List<Integer> shards = after.parts().stream().map(Part::shard).toList();
+        Recording recording = after.settings().history();
+        for (Found found : stocks) {
+            if (found.stock().isHistory()) {
+                int shard = shards.contains(found.shard()) ? found.shard() : shards.get(found.shard() % shards.size());
+                send(shard, 0, found, Move.history(recording == null ? 0 : recording.keepMs()));
+            }
+        }
     }
 
     private void send(int shard, int leg, Found from, Move move) {

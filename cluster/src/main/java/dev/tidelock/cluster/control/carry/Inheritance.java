@@ -159,7 +159,7 @@ public final class Inheritance {
         Set<Layouts.EndName> ends = Layouts.ends(after.plan()).keySet();
         long goneBytes = 0;
         for (Stock stock : unassigned.values()) {
-            if (stock.kind().port() && !ends.contains(Layouts.EndName.of(stock))) {
+            if (stock.kind().port() && !stock.isHistory() && !ends.contains(Layouts.EndName.of(stock))) {
                 goneBytes += stock.bytes();
                 if (stock.items() > 0 && layout.hasPort(stock.name(), Layouts.operation(stock.kind()))) {
                     losses.add("port " + stock.name() + " would go, but keeps " + Difference.items(stock.items())

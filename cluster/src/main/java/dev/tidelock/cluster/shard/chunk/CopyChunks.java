@@ -215,6 +215,15 @@ public final class CopyChunks implements ChunkSink {
         };
     }
 
+    /** Waits for the disk, or for another server. It fails with a {@link ClusterException}. */
+    public List<Value> readNow(Chunk chunk) {
+        try {
+            return ChunkFormat.decode(readOrFetch(chunk.hash()));
+        } catch (IOException e) {
+            throw Waiting.unavailable("a chunk cannot be read: " + e.getMessage());
+        }
+    }
+
     /** {@link ChunkRepair} replaces the file, so a disk that cannot be written delays no take. */
     private byte[] readOrFetch(HashCode hash) {
         try {

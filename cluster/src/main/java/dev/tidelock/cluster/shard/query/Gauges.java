@@ -229,6 +229,10 @@ public final class Gauges {
         long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
         all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
         all.add(gauge("buffer_bytes", "Bytes of the items in the buffers read here", labels, buffers.bytes()));
+        parts.stream()
+                .flatMap(part -> Stream.ofNullable(part.historyBytes()))
+                .reduce(Long::sum)
+                .ifPresent(bytes -> all.add(gauge("history_bytes", "Bytes of the steps recorded here", labels, bytes)));
         all.add(gauge("buffer_items", "Items in the buffers read here", labels, buffers.items()));
         all.add(gauge(
                 "buffer_items_crossing",

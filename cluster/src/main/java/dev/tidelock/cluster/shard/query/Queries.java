@@ -17,6 +17,7 @@ import dev.tidelock.cluster.slow.Symptom;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
@@ -55,7 +56,10 @@ public final class Queries {
 
     /** Empty if the part is not there. */
     public record Ends(
-            List<PartReport.EndReport> all, @Nullable String whyAsleep, List<PartReport.Blockage> blockages) {
+            List<PartReport.EndReport> all,
+            @Nullable String whyAsleep,
+            List<PartReport.Blockage> blockages,
+            @Nullable Long historyBytes) {
         /** Release 0.5.0 reports no blockages. */
         public Ends {
             blockages = Objects.requireNonNullElse(blockages, List.of());
@@ -108,6 +112,7 @@ public final class Queries {
      * @param congested the peers that it hears, but late
      * @param revoked a digest of the tokens that it refuses; null from release 0.5.0
      * @param full why it turns streams away; null if it does not
+     * @param histories null from release 0.5.0
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
@@ -124,7 +129,21 @@ public final class Queries {
             Status.@Nullable Certificate certificate,
             Status.@Nullable BugsMet bugs,
             @Nullable Long revoked,
-            @Nullable String full) {}
+            @Nullable String full,
+            @Nullable List<HistoryUse> histories) {}
+
+    /** What a part's history holds, and the limit for which the part's puts wait. */
+    public record HistoryUse(
+            long deployment, long bytes, @Nullable StorageLimit limit) {
+        static Stream<HistoryUse> of(PartReport part) {
+            StorageLimit limit = part.ends().stream()
+                    .filter(end -> end.kind() == End.Kind.PUT)
+                    .flatMap(end -> Stream.ofNullable(end.storageLimit()))
+                    .findAny()
+                    .orElse(null);
+            return Stream.ofNullable(part.historyBytes()).map(bytes -> new HistoryUse(part.deployment(), bytes, limit));
+        }
+    }
 
     /** What blocks some of a deployment's buffers and cells. */
     public record Blocked(long deployment, PartReport.Blockage blockage) {}
@@ -210,6 +229,7 @@ public final class Queries {
 
     public void serve(Calls calls) {
         LogReports.serve(calls, copies);
+        new HistoryQueries(copies, this).serve(calls);
         calls.serve(ENDS, this::ends);
         calls.serve(
                 STREAMS,
@@ -276,7 +296,8 @@ public final class Queries {
                 certificate.get().orElse(null),
                 bugsMet(),
                 revoked.getAsLong(),
-                MemoryPlan.ofServer().whyFull());
+                MemoryPlan.ofServer().whyFull(),
+                parts.stream().flatMap(HistoryUse::of).toList());
     }
 
     private static Status.@Nullable BugsMet bugsMet() {
@@ -313,8 +334,8 @@ public final class Queries {
 
     private static Ends ends(Admin admin, PartOf part) {
         return admin.report(part.deployment())
-                .map(report -> new Ends(report.ends(), report.whyAsleep(), report.blockages()))
-                .orElse(new Ends(List.of(), null, List.of()));
+                .map(report -> new Ends(report.ends(), report.whyAsleep(), report.blockages(), report.historyBytes()))
+                .orElse(new Ends(List.of(), null, List.of(), null));
     }
 
     private Items items(ItemsOf of) {

@@ -11,8 +11,10 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.Tracers;
+import dev.tidelock.model.TimesOfDay;
 import dev.tidelock.model.Value;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Time;
@@ -145,11 +147,27 @@ public final class Traces {
     }
 
     private Numbered show(TracedStep step) {
-        List<Trace.Use> uses = step.uses().stream()
-                .map(use -> new Trace.Use(use.kind().name().toLowerCase(Locale.ROOT), use.name(), excerpt(use.value())))
-                .toList();
+        List<Trace.Use> uses = step.uses().stream().map(Traces::show).toList();
         return new Numbered(
-                step.number(), new Trace.Step(Long.toHexString(step.step()), step.negotiated(), self, uses, 0));
+                step.number(),
+                new Trace.Step(
+                        Long.toHexString(step.step()),
+                        step.negotiated(),
+                        self,
+                        uses,
+                        0,
+                        null,
+                        TimesOfDay.format(step.epochMillis())));
+    }
+
+    private static Trace.Use show(TracedStep.Use use) {
+        Completion by = use.completion();
+        return new Trace.Use(
+                use.kind().name().toLowerCase(Locale.ROOT),
+                use.name(),
+                excerpt(use.value()),
+                by == null ? null : by.client(),
+                by == null ? null : by.firstSeq());
     }
 
     private static @Nullable String excerpt(@Nullable Value value) {

@@ -52,6 +52,11 @@ abstract class Resident {
 
     abstract void auditRestored(Span cut);
 
+    /** For its next deploy. */
+    Settings settings() {
+        return Settings.DEFAULT;
+    }
+
     /** One command of an operator's. */
     void operate() {
         if (world.chance(0.6)) {
@@ -77,15 +82,7 @@ abstract class Resident {
                         .map(node -> new PlacementRule(node, world.pick(Cluster.SITES), null, false))
                         .toList();
         var request = new Deploy(
-                name,
-                shape,
-                world.stormy ? rules : List.of(),
-                Settings.DEFAULT,
-                false,
-                true,
-                List.of(),
-                List.of(),
-                true);
+                name, shape, world.stormy ? rules : List.of(), settings(), false, true, List.of(), List.of(), true);
         return stage.desk.ask("deploy " + name + " " + shape.channels() + rules, admin -> admin.deploy(request));
     }
 

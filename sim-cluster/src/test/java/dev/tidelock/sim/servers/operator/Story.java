@@ -65,6 +65,9 @@ public final class Story {
         if (disaster == null && world.mix.hasMailbox) {
             stage.residents.add(new PostOffice(stage));
         }
+        if (disaster == null && world.mix.hasHistory) {
+            stage.residents.add(new Archive(stage));
+        }
         stage.residents.forEach(Resident::begin);
         storm(stage, disaster);
         var _ = new Healing(stage).run();

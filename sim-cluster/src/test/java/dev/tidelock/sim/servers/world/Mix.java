@@ -39,6 +39,9 @@ public final class Mix {
     /** Likewise, one with a stamp and a mailbox. */
     public final boolean hasMailbox;
 
+    /** Likewise, one that records its steps. */
+    public final boolean hasHistory;
+
     /** How often a message or a thread is held up for long. */
     final double lateness;
 
@@ -70,6 +73,7 @@ public final class Mix {
                 Duration.ofMillis(dice.pick(List.of(500, 3000))),
                 new ReplicationOptions(bulky ? 1 << 20 : dice.pick(List.of(16 << 10, 128 << 10, 1 << 20))));
         hasMailbox = !beginsAtEarlierLevel && (bulky || dice.chance(0.25));
+        hasHistory = !beginsAtEarlierLevel && dice.chance(bulky ? 0.5 : 0.25);
     }
 
     /** About the longest that a commit takes without faults. */

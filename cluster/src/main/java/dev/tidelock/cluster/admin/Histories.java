@@ -1,0 +1,234 @@
+package dev.tidelock.cluster.admin;
+
+import com.google.common.collect.Lists;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.History;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Changing;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.query.HistoryQueries;
+import dev.tidelock.cluster.shard.query.HistoryQueries.Found;
+import dev.tidelock.cluster.shard.query.Queries;
+import dev.tidelock.cluster.shard.route.LeaderCalls;
+import dev.tidelock.engine.Completion;
+import dev.tidelock.engine.HistoryReader.Place;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.TimesOfDay;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the histories of a name's parts, in all its partitions. Each step is in exactly one of them. Either all answer or the call fails, so
+ * a page has no gaps. An undeployed name keeps its history beside its outcomes.
+ *
+ * @param catalog gives one that is confirmed, if it can
+ */
+record Histories(Supplier<Catalog> catalog, Calls calls, LeaderCalls leaders) {
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final Duration RETRY_AFTER = Duration.ofMillis(50);
+    private static final int AT_ONCE = 64;
+
+    // Of the values in a page, in the answers that it is chosen from, and in each of those.
+    private static final long PAGE_BYTES = 1L << 20;
+    private static final long ANSWERS_BYTES = 4L << 20;
+    private static final long LEAST_ANSWER_BYTES = 4L << 10;
+
+    private record Source(Deployment row, Layout layout, int shard) {
+        Queries.PartOf part() {
+            return new Queries.PartOf(shard, layout.id());
+        }
+    }
+
+    private record Held(String connector, HistoryQueries.Step step) {}
+
+    /** @param scope null for an admin */
+    History.Page page(History request, History.@Nullable Scope scope) {
+        HistoryRequest wanted = HistoryRequest.of(request);
+        return persist(request.connector(), () -> {
+            List<Source> sources = sources(request.connector()).stream()
+                    .filter(source -> scope == null || seesAnything(scope, source))
+                    .toList();
+            if (sources.isEmpty()) {
+                throw notDeployed(request.connector());
+            }
+            long bytes = Math.clamp(ANSWERS_BYTES / sources.size(), LEAST_ANSWER_BYTES, PAGE_BYTES);
+            List<Found> answers = each(
+                    sources,
+                    source -> leaders.call(
+                            source.shard,
+                            HistoryQueries.SEARCH,
+                            wanted.search(source.part(), scope == null ? null : visible(scope, source), bytes),
+                            PATIENCE));
+            if (!answers.stream().allMatch(Found::present)) {
+                return Optional.empty();
+            }
+            requireHistory(request, answers);
+            return Optional.of(merge(sources, answers, wanted, request.asText()));
+        });
+    }
+
+    History.Trimmed trim(History.Trim request) {
+        String name = request.connector();
+        long beforeMillis = HistoryRequest.time("before", request.before(), true);
+        return persist(name, () -> {
+            List<Source> sources = sources(name);
+            boolean trimmed = !each(
+                            sources,
+                            source -> leaders.call(
+                                    source.shard,
+                                    HistoryQueries.TRIM,
+                                    new HistoryQueries.Trim(source.part(), beforeMillis),
+                                    PATIENCE))
+                    .contains(false);
+            // A deploy may have copied an undeployed name's history before that.
+            boolean holds = trimmed && parts(sources(name)).equals(parts(sources));
+            return Optional.of(new History.Trimmed(name, TimesOfDay.format(beforeMillis)))
+                    .filter(_ -> holds);
+        });
+    }
+
+    private static List<Queries.PartOf> parts(List<Source> sources) {
+        return sources.stream().map(Source::part).toList();
+    }
+
+    private static <T> T persist(String connector, Supplier<Optional<T>> attempt) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        for (Optional<T> result = attempt.get(); ; result = attempt.get()) {
+            if (result.isPresent()) {
+                return result.get();
+            }
+            if (deadline.passed()) {
+                throw Waiting.unavailable("a part of " + connector
+                        + " cannot answer for its history, since it is being changed or is lost; `status` says which");
+            }
+            Waiting.sleep(RETRY_AFTER);
+        }
+    }
+
+    private <R> List<R> each(List<Source> sources, Function<Source, R> ask) {
+        return Lists.partition(sources, AT_ONCE).stream()
+                .flatMap(some -> calls.all(some, ask).stream())
+                .toList();
+    }
+
+    private List<Source> sources(String name) {
+        List<Source> sources = new ArrayList<>();
+        for (Deployment row : catalog.get().deployments().family(name)) {
+            // The old parts of a change answer until they are frozen, and no new one fires before that.
+            Layout layout = row.state() instanceof Changing change ? change.installed() : row.layout();
+            if (!row.isStopped() || layout.closedPort(Stock.HISTORY, Operation.TAKE) != null) {
+                layout.shards().forEach(shard -> sources.add(new Source(row, layout, shard)));
+            }
+        }
+        if (sources.isEmpty()) {
+            throw notDeployed(name);
+        }
+        return sources;
+    }
+
+    private static ClusterException notDeployed(String name) {
+        return new ClusterException(ClusterException.Kind.NOT_FOUND, "no connector named '" + name + "' is deployed");
+    }
+
+    private static boolean seesAnything(History.Scope scope, Source source) {
+        HistoryQueries.Visible visible = visible(scope, source);
+        return !visible.putPorts().isEmpty() || !visible.takePorts().isEmpty();
+    }
+
+    private static HistoryQueries.Visible visible(History.Scope scope, Source source) {
+        Function<Operation, Set<String>> ports = operation -> source.layout.ports().keySet().stream()
+                .filter(port -> source.layout.hasPort(port, operation)
+                        && scope.allows().test(operation, source.row.name() + "/" + port))
+                .collect(Collectors.toSet());
+        return new HistoryQueries.Visible(ports.apply(Operation.PUT), ports.apply(Operation.TAKE), scope.clients());
+    }
+
+    /** An empty answer would say that nothing has happened. */
+    private static void requireHistory(History request, List<Found> answers) {
+        if (answers.stream().allMatch(found -> found.settings() == null && found.newestTime() == 0)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    request.connector() + " records no history; deploy it with --history, such as --history 30d");
+        }
+        if (request.key() != null
+                && answers.stream()
+                        .allMatch(found ->
+                                found.settings() == null || found.settings().key() == null)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "the history of " + request.connector() + " has no key; deploy it with --history-key FIELD");
+        }
+    }
+
+    private static History.Page merge(
+            List<Source> sources, List<Found> answers, HistoryRequest wanted, boolean asText) {
+        Place reached = answers.stream()
+                .map(Found::reached)
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder())
+                .orElse(null);
+        List<Held> all = new ArrayList<>();
+        for (int source = 0; source < sources.size(); source++) {
+            String connector = sources.get(source).row.name();
+            answers.get(source).steps().forEach(step -> all.add(new Held(connector, step)));
+        }
+        all.sort(Comparator.comparing(held -> held.step.place()));
+        List<History.Step> steps = new ArrayList<>();
+        long bytes = 0;
+        for (Held held : all) {
+            if (reached != null && held.step.place().compareTo(reached) > 0) {
+                break;
+            }
+            if (steps.size() == wanted.limit() || bytes >= PAGE_BYTES) {
+                reached = all.get(steps.size() - 1).step.place();
+                break;
+            }
+            steps.add(show(held, asText));
+            bytes += steps.getLast().operations().stream()
+                    .mapToLong(entry -> entry.value().length())
+                    .sum();
+        }
+        long newestTime = answers.stream().mapToLong(Found::newestTime).max().orElse(0);
+        return new History.Page(steps, reached == null ? null : wanted.next(reached, newestTime));
+    }
+
+    private static History.Step show(Held held, boolean asText) {
+        Place place = held.step.place();
+        return new History.Step(
+                Long.toHexString(place.step()),
+                TimesOfDay.format(place.epochMillis()),
+                held.step.entries().stream()
+                        .map(entry -> show(held.connector, entry, asText))
+                        .toList());
+    }
+
+    private static History.Entry show(String connector, HistoryQueries.Entry entry, boolean asText) {
+        boolean aside = entry.kind() == Completion.Kind.ASIDE;
+        Queries.Item value = Objects.requireNonNullElse(entry.value(), new Queries.Item("null", false));
+        return new History.Entry(
+                entry.kind().name().toLowerCase(Locale.ROOT),
+                connector + "/" + (aside ? Connector.DEAD_LETTER : entry.end()),
+                aside ? null : entry.client(),
+                aside ? null : entry.seq(),
+                value.json(asText),
+                aside ? entry.end() : null,
+                value.opaque(),
+                entry.value() == null);
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tidelock.cluster.shard.query;
+
+import dev.tidelock.cluster.api.History;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.WorkPool;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.shard.copy.Copies;
+import dev.tidelock.engine.Completion;
+import dev.tidelock.engine.HistoryReader;
+import dev.tidelock.engine.HistoryReader.Operation;
+import dev.tidelock.engine.HistoryReader.Place;
+import dev.tidelock.model.Recording;
+import dev.tidelock.model.Wildcard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Searches and trims the histories of the parts that this server leads. A search reads the disk on its caller's thread. */
+public final class HistoryQueries {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** What a search takes of the heap: a block, its steps and an answer. */
+    private static final long SEARCH_BYTES = 12L << 20;
+
+    /** Of one step's values. A broadcast to many readers has its item once for each. */
+    private static final long MOST_STEP_BYTES = 16L << 20;
+
+    /** See {@link History.Scope}. */
+    public record Visible(Set<String> putPorts, Set<String> takePorts, List<String> clients) {}
+
+    /** See {@link HistoryReader.Question}. The key is a string, a number, or either. */
+    public record Search(
+            Queries.PartOf part,
+            Place after,
+            long untilTime,
+            @Nullable String textKey,
+            @Nullable Double numberKey,
+            @Nullable Long step,
+            @Nullable Visible visible,
+            int mostSteps,
+            long mostBytes) {}
+
+    /** See {@link Operation}. The value is null if it is {@linkplain History.Entry omitted}. */
+    public record Entry(Completion.Kind kind, String end, String client, long seq, Queries.@Nullable Item value) {}
+
+    public record Step(Place place, List<Entry> entries) {}
+
+    /**
+     * See {@link HistoryReader.Answer}.
+     *
+     * @param present false if the shard cannot answer for the part, since that is moving or being replaced
+     */
+    public record Found(
+            boolean present,
+            List<Step> steps,
+            @Nullable Place reached,
+            long newestTime,
+            @Nullable Recording settings) {}
+
+    public record Trim(Queries.PartOf part, long beforeMillis) {}
+
+    public static final Method<Search, Found> SEARCH = new Method<>("history", Search.class, Found.class);
+
+    /** See {@link dev.tidelock.engine.Admin#trimHistory}. */
+    public static final Method<Trim, Boolean> TRIM = new Method<>("history-trim", Trim.class, Boolean.class);
+
+    private final Copies copies;
+    private final Queries queries;
+
+    HistoryQueries(Copies copies, Queries queries) {
+        this.copies = copies;
+        this.queries = queries;
+    }
+
+    void serve(Calls calls) {
+        calls.serve(SEARCH, this::search);
+        calls.serve(
+                TRIM,
+                trim -> queries.<Boolean>look(
+                        trim.part().shard(),
+                        PATIENCE,
+                        (admin, done) ->
+                                admin.trimHistory(trim.part().deployment(), trim.beforeMillis(), done::complete)));
+    }
+
+    private Found search(Search search) {
+        int shard = search.part().shard();
+        Optional<HistoryReader> history = queries.look(
+                shard, PATIENCE, (admin, done) -> admin.history(search.part().deployment(), done::complete));
+        if (history.isEmpty()) {
+            return new Found(false, List.of(), null, 0, null);
+        }
+        HistoryReader reader = history.get();
+        var question = new HistoryReader.Question(
+                search.after(),
+                search.untilTime(),
+                Stream.<Object>concat(Stream.ofNullable(search.textKey()), Stream.ofNullable(search.numberKey()))
+                        .toList(),
+                search.step(),
+                filter(search.visible()),
+                search.mostSteps(),
+                search.mostBytes());
+        return MemoryPlan.ofServer().work.run(WorkPool.Task.QUESTION, reader.isEmpty() ? 0 : SEARCH_BYTES, () -> {
+            HistoryReader.Answer answer =
+                    reader.find(question, copies.require(shard).chunks()::readNow);
+            return new Found(
+                    true,
+                    answer.steps().stream()
+                            .map(step -> new Step(step.place(), entries(step.operations())))
+                            .toList(),
+                    answer.reached(),
+                    reader.newestTime(),
+                    reader.settings());
+        });
+    }
+
+    private static Predicate<Operation> filter(@Nullable Visible visible) {
+        if (visible == null) {
+            return _ -> true;
+        }
+        List<Wildcard> clients = visible.clients().stream().map(Wildcard::new).toList();
+        return operation -> switch (operation.kind()) {
+                    case PUT -> visible.putPorts().contains(operation.end());
+                    case TAKE -> visible.takePorts().contains(operation.end());
+                    case ASIDE -> false;
+                }
+                && clients.stream().anyMatch(own -> own.matches(operation.client()));
+    }
+
+    private static List<Entry> entries(List<Operation> operations) {
+        List<Entry> entries = new ArrayList<>(operations.size());
+        long bytes = 0;
+        for (Operation operation : operations) {
+            bytes += operation.value().size();
+            Queries.Item value = bytes > MOST_STEP_BYTES ? null : Queries.Item.of(operation.value());
+            entries.add(new Entry(operation.kind(), operation.end(), operation.client(), operation.seq(), value));
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Recording;
+import dev.tidelock.model.Value;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One part's history as it was at some moment. It shares only immutable objects with the engine, so another thread may read it. */
+public interface HistoryReader {
+    /**
+     * A step's place in the order of its connector's history, which no move or change alters.
+     *
+     * @param time the step's time of day in its upper bits, and in the others how many steps its part had recorded at that time
+     */
+    record Place(long time, long step) implements Comparable<Place> {
+        public static final Place FIRST = new Place(0, 0);
+
+        private static final int COUNT_BITS = 20;
+        private static final long LAST_MILLIS = Long.MAX_VALUE >> COUNT_BITS;
+
+        private static final Comparator<Place> ORDER =
+                Comparator.comparingLong(Place::time).thenComparingLong(Place::step);
+
+        /** The least {@link #time} of a step at that time of day. */
+        public static long timeAt(long epochMillis) {
+            return Math.clamp(epochMillis, 0, LAST_MILLIS) << COUNT_BITS;
+        }
+
+        /** The last place before all of that {@link #time}. */
+        public static Place before(long time) {
+            return new Place(time - 1, Long.MAX_VALUE);
+        }
+
+        public long epochMillis() {
+            return time >> COUNT_BITS;
+        }
+
+        @Override
+        public int compareTo(Place other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    /** See {@link Completion}. */
+    record Operation(Completion.Kind kind, String end, String client, long seq, Value value) {}
+
+    record Step(Place place, List<Operation> operations) {}
+
+    /**
+     * Asks for the first steps that meet all its conditions.
+     *
+     * @param untilTime the last {@link Place#time} that is wanted
+     * @param keys strings and doubles, of which a value must have one. Empty for any step.
+     * @param visible the other operations count as if they had not been recorded
+     * @param mostBytes the answer ends with the step whose values bring it to so many
+     */
+    record Question(
+            Place after,
+            long untilTime,
+            List<Object> keys,
+            @Nullable Long step,
+            Predicate<Operation> visible,
+            int mostSteps,
+            long mostBytes) {}
+
+    /** @param reached it has all that was asked for up to this place, which lies after the question's. Null if it has all. */
+    record Answer(List<Step> steps, @Nullable Place reached) {}
+
+    /** Null unless the part records its steps. */
+    @Nullable
+    Recording settings();
+
+    boolean isEmpty();
+
+    /** No step has a later {@link Place#time}. It is 0 if the part has had none under this leader. */
+    long newestTime();
+
+    /** @param disk gives a chunk's items, and may wait or throw */
+    Answer find(Question question, Function<Chunk, List<Value>> disk);
+}
