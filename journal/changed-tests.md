@@ -546,3 +546,9 @@ No second model had read these when they were made.
 | Test | Change |
 |---|---|
 | `Healing` | After a bad disk, a shard may [wait for a removed server](bugs/dead-leaver-blocks-shard.md), which is a known issue. In that case alone the operator now runs `recover`, as `status` says. All ledgers still hold, so nothing may be lost. |
+## Calls and subscribers in partitions
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `call_gets_another_reply --session`, `old_reply_answers_renumbered_call --control` | A stamp has no `session` any more. | With the `seq` alone, each call that is answered must get its own reply. Before, it could also get none. |
+| `test_a_first_take_at_a_log_is_heard_at_every_partition` | Its stand-in opened one partition only after the other had given an item, which is now forbidden. | No take may be sent before both have subscribed, and a later reader must not wait. |

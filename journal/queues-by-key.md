@@ -49,5 +49,5 @@ So a take waits only for the rounds that came before it.
 
 ## Knowing a reply
 
-A caller knows a reply by its request's `seq` and `session`, so it needs no ids of its own. The `seq` alone [was not enough](bugs/call-gets-another-reply.md). The Java library holds its session's lock until the call is listed.
+A caller knows a reply by its request's `seq`, so it needs no ids of its own. Numbers from 1 [were not enough](bugs/call-gets-another-reply.md). The Java library holds its session's lock until the call is listed.
 Python and TypeScript learn the `seq` from the put's outcome, which the reply can overtake. They hold an unknown reply until all earlier calls know their numbers.

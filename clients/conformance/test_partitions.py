@@ -111,27 +111,36 @@ class Partitions(Case):
             reader.call("close")
 
     @for_each_client
-    def test_a_first_take_at_a_log_is_heard_at_every_partition(self, driver: Driver) -> None:
-        asked, late = set(), threading.Event()
+    def test_a_reader_takes_from_a_log_once_it_is_known_to_subscribe_at_every_partition(self, driver: Driver) -> None:
+        noted: dict[str, set[int]] = defaultdict(set)
+        early, up = [], threading.Event()
+        self.addCleanup(up.set)
 
         def serve(requests: Iterator[wire.Request], opening: wire.Open) -> Iterator[wire.Response]:
-            # Partition 0 opens only after partition 1 has given its item.
             if "@0/" in opening.port:
-                late.wait(PATIENCE_SECONDS)
-                time.sleep(0.1)
-            yield wire.Response(opened=wire.Opened(next_seq=1, subscribes=True))
+                up.wait(PATIENCE_SECONDS)
+            yield wire.Response(opened=wire.Opened(next_seq=1, subscribes=True, subscribed_at=noted[opening.port]))
             for request in requests:
-                answer = wire.Response(done_saved=request.done)
+                noted[opening.port].update(request.subscribe.partitions)
+                answer = wire.Response(done_saved=request.done, subscribed=request.HasField("subscribe"))
                 for takes in request.takes:
-                    asked.add(opening.port)
-                    answer.completed.add(first_seq=takes.first_seq, steps=[1], values=[b"1"])
+                    early.extend([opening.port] * (not noted["two@0/out"]))
+                    for seq in range(takes.first_seq, takes.first_seq + takes.count):
+                        answer.completed.add(first_seq=seq, steps=[seq], values=[b"1"])
                 yield answer
-                if request.takes:
-                    late.set()
 
         self._stand_in(driver, wire.Partitioning(count=2), serve)
-        self.assertEqual(driver.reader("two/out", client="r").call("fetch")["outcome"], "completed")
-        wait_until("both have been asked", lambda: len(asked) == 2)
+        reader = driver.reader("two/out", client="r")
+        waited = reader.call("fetch", timeoutMs=100)
+        self.assertEqual((waited["outcome"], waited["reason"]), ("unknown", "partition 0 has not answered"))
+        up.set()
+        self.assertEqual(reader.call("fetch")["outcome"], "completed")
+        wait_until("both have noted both", lambda: list(noted.values()) == [{0, 1}] * 2)
+        self.assertEqual(early, [])
+        reader.call("close")
+
+        up.clear()
+        self.assertEqual(driver.reader("two/out", client="r").call("fetch", timeoutMs=5000)["outcome"], "completed")
 
     @for_each_client
     def test_a_partition_that_is_down_holds_up_no_other(self, driver: Driver) -> None:

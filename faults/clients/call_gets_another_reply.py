@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""A call returns the reply to that very call, or none. A `seq` alone does not name a call.
+"""A call returns the reply to that very call, or none.
 
 With --way ports, a connector has two ports to ask at, and one mailbox. A call at the first runs out of time, and a
 later caller of that name asks at the second. With --way partitions, the connector is keyed by `id`, and the service
 gives each reply an id of its own, so that it goes to another partition than its request.
 
-With --session the service copies the stamp's `session`, and every call that is answered in time must get its reply."""
+The service copies only the stamp's `client` and `seq`, and every call that is answered in time must get its reply."""
 
 from harness.cluster import Cluster, Verdict, background, options, run
 from harness.services import execute
@@ -40,8 +40,7 @@ try (Caller caller = cluster.caller("c/ask", "c/reply", "firm")) {
 
 
 def case() -> Verdict:
-    args = options(way=tuple(CALLERS), session=False)
-    way = args.way
+    way = options(way=tuple(CALLERS)).way
     with Cluster(1) as c:
         if way == "ports":
             c.deploy("c", PORTS)
@@ -54,13 +53,12 @@ def case() -> Verdict:
             asked = [c.take(f"{source}/request", "service", seq).check().value for source, _, _, seq in routes]
             for request, (_, target, own_id, seq) in zip(asked, routes):
                 reply = {"id": own_id, "client": request["client"], "seq": request["seq"], "to": request["value"]["id"]}
-                copied = {"session": request["session"]} if args.session else {}
-                c.put(f"{target}/answer", "service", seq, copied | reply).check()
+                c.put(f"{target}/answer", "service", seq, reply).check()
 
         background(serve)
         lines = execute(c, "java", f"{CALL}{CALLERS[way]} System.exit(0);", *IDS).check().out.splitlines()
     wrong = [f"{sent} got the reply to {got}" for sent, got in map(str.split, lines) if sent != got]
-    if args.session and len(lines) < (1 if way == "ports" else 2):
+    if len(lines) < (1 if way == "ports" else 2):
         wrong.append(f"only {len(lines)} calls got a reply")
     return not wrong, "; ".join(wrong) or f"{len(lines)} calls got their own replies, and none another's"
 

@@ -2,7 +2,8 @@
 """A name that has had an item from a log is a subscriber, and gets every later item.
 
 Its first take comes while a partition is down. That one comes back, and is given an item. After the log's time, the
-name must still get it, unless its first take gave nothing. With --control no server stops."""
+name must still get it, unless its first take gave nothing. With --control no server stops.
+With --known the name has subscribed before the partition goes down, and so its take must give the item."""
 
 import time
 from itertools import combinations
@@ -26,7 +27,8 @@ def pick_victims(c: Cluster) -> tuple[set[str], int, int]:
 
 
 def case() -> Verdict:
-    control = options(control=False).control
+    args = options(control=False, known=False)
+    control = args.control
     with Cluster(6, heap="512m") as c:
 
         def put(index: int, value: str) -> None:
@@ -36,12 +38,14 @@ def case() -> Verdict:
         c.try_deploy("q", f'(in, out) {{ log<"{SECONDS}s", 100>(in, out) }}', "--partitions", 4, "--key", "k").check()
         victims, down, up = pick_victims(c)
         via = next(index for index, server in enumerate(c.servers) if server.id not in victims)
+        if args.known:
+            c.cli("take", "q/out", "--client", "billing", "--timeout", "2s")
         for victim in () if control else victims:
             c.stop(c.index(victim), "kill")
         put(up, "first")
         first = c.cli("take", "q/out", "--client", "billing", "--timeout", "10s")
         if "first" not in first.out:
-            return first.code != 0, f"the first take gave nothing: {first.last_line}"
+            return first.code != 0 and not args.known, f"the first take gave nothing: {first.last_line}"
         if not control:
             c.up().check()
         put(down, "later")

@@ -6,4 +6,6 @@ was accepted. The reader then opened only the partitions that were left, and nev
 A new division is now refused while a port that would go keeps a take of a name that has been resumed, as every library's has. Refusing for any kept take, as a change
 does for a port that goes, would have made each HTTP client say `done` first, although it has seen all that it took and its outcomes are promised to stay readable.
 
-`faults/exactly_once/partitions_check_routes.py` has the case.
+An `undeploy` and then a deploy got round that check. It now covers the undeployed partitions that would not return. Refusing the `undeploy` would have been wrong, since a deploy with the same number gives the items back.
+
+`faults/exactly_once/partitions_check_routes.py` and `faults/saved/fewer_partitions_strand_takes.py` have the cases.

@@ -1,16 +1,14 @@
 import { inDoubt, TidelockError } from "./errors.js";
 import type { CallOptions, Reader, Writer } from "./ports.js";
 import { type Outcome, type Payload, type Taken, toPayload } from "./values.js";
-import { toStepId } from "./wire.js";
 
 /** `setTimeout` fires at once past this. */
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
-const NO_REQUEST = "";
+const NO_REQUEST = 0;
 
 interface Stamp {
   seq?: unknown;
-  session?: unknown;
 }
 
 export interface CallerOptions {
@@ -32,22 +30,23 @@ export class NoReplyError extends Error {
   }
 }
 
-/** Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name. */
+/**
+ * Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name.
+ * Each opening begins its numbers at a random one, so no other request of the name has had a call's `seq`.
+ */
 export class Caller {
   readonly client: string;
   readonly #writer: Writer;
   readonly #reader: Reader;
   readonly #unawaited: CallerOptions["unawaited"];
-  /** That of a reply which names none. It is empty if such a reply could be to a request made elsewhere. */
-  readonly #impliedSession: string;
-  readonly #awaited = new Map<string, (reply: Payload | TidelockError) => void>();
+  readonly #awaited = new Map<number, (reply: Payload | TidelockError) => void>();
   readonly #taking: Promise<void>;
 
   // A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody awaits
   // is held until all calls that had begun by then know their numbers.
   #begun = 0;
   readonly #unnumbered = new Set<number>();
-  readonly #held = new Map<string, { taken: Taken; until: number }>();
+  readonly #held = new Map<number, { taken: Taken; until: number }>();
 
   #failure: TidelockError | undefined;
 
@@ -57,10 +56,6 @@ export class Caller {
     this.#writer = writer;
     this.#reader = reader;
     this.#unawaited = options.unawaited;
-    const [first = 0, ...others] = writer.partitionIndexes;
-    const oneConnector = writer.port.split("/")[0] === reader.port.split("/")[0];
-    const alone = others.length === 0 && oneConnector && writer.openedAt(first)?.stampsAlone;
-    this.#impliedSession = alone ? this.#session(first) : "";
     this.#taking = this.#take();
   }
 
@@ -95,7 +90,7 @@ export class Caller {
 
   #awaitReply(put: Outcome, deadline: number): Promise<Payload> {
     if (put.outcome === "refused") throw this.#noReply(put, `was refused: ${put.reason}`);
-    const number = `${this.#session(put.partition)} ${put.seq}`;
+    const number = put.seq;
     const early = this.#held.get(number);
     if (early) {
       this.#held.delete(number);
@@ -173,16 +168,10 @@ export class Caller {
     if (!this.#failure) this.#reader.acknowledge(taken);
   }
 
-  #session(partition: number): string {
-    return toStepId(this.#writer.openedAt(partition)?.generation ?? 0);
-  }
-
-  /** The session and the seq in the stamp, which is the reply's `job`, as in what leaves a `jobs`, or else the reply. */
-  #requestOf(reply: Payload): string {
+  /** The seq in the stamp, which is the reply's `job`, as in what leaves a `jobs`, or else the reply. */
+  #requestOf(reply: Payload): number {
     const whole = (reply.opaque ? null : reply.parse()) as (Stamp & { job?: Stamp | null }) | null;
-    const stamp = [whole?.job, whole].find((each) => typeof each?.seq === "number");
-    if (!stamp) return NO_REQUEST;
-    return `${typeof stamp.session === "string" ? stamp.session : this.#impliedSession} ${stamp.seq}`;
+    return [whole?.job?.seq, whole?.seq].find((seq) => typeof seq === "number") ?? NO_REQUEST;
   }
 
   #noReply(put: Outcome, what: string): NoReplyError {

@@ -1,10 +1,11 @@
+import { Enrolment } from "./enrolment.js";
 import { TidelockError } from "./errors.js";
 import type { ClusterSettings, SessionSettings } from "./options.js";
 import { closeAll, Partitions } from "./partitions.js";
 import { portIn, Routing } from "./routing.js";
 import { Servers } from "./servers.js";
 import { Session, wrongDirection } from "./session.js";
-import { type Epoch, PartitionedError } from "./wire.js";
+import { type Epoch, Numbering, PartitionedError } from "./wire.js";
 
 /** The sessions that share sockets to one cluster. */
 export class Connection {
@@ -26,16 +27,25 @@ export class Connection {
         await whole.close();
         throw new TidelockError("BAD_REQUEST", `${port} is not divided into partitions`);
       }
-      return new Partitions(port, settings, [whole], undefined, puts);
+      const noReplay = puts && settings.resume ? whyNoReplay(whole.atOpen?.numbering, port, settings) : undefined;
+      if (noReplay && settings.startingAt) {
+        await whole.close();
+        throw noReplay;
+      }
+      return new Partitions(port, settings, [whole], undefined, puts, noReplay);
     }
     const { partitioning } = whole.failure;
     if (Boolean(partitioning.isPutPort) !== puts) throw wrongDirection(port, puts);
+    const noReplay = whyNoReplay(partitioning.numbering, port, settings);
+    if (noReplay && settings.startingAt) throw noReplay;
     const routing = new Routing(port, partitioning);
     const indexes = chosenIndexes(port, routing, settings, puts);
+    const several = indexes.length > 1;
+    const enrolment = several && !(puts || settings.forgetOnClose) ? new Enrolment(indexes) : undefined;
     const sessions = indexes.map((index) =>
-      this.#start(portIn(port, index), settings, puts, partitioning.epoch ?? 0, indexes.length > 1),
+      this.#start(portIn(port, index), settings, puts, partitioning.epoch ?? 0, several, enrolment),
     );
-    const partitions = new Partitions(port, settings, sessions, routing, puts);
+    const partitions = new Partitions(port, settings, sessions, routing, puts, noReplay);
     await partitions.single?.opened();
     partitions.single?.requireOpen();
     return partitions;
@@ -50,7 +60,14 @@ export class Connection {
     }
   }
 
-  #start(port: string, settings: SessionSettings, puts: boolean, epoch: Epoch = 0, patient = false): Session {
+  #start(
+    port: string,
+    settings: SessionSettings,
+    puts: boolean,
+    epoch: Epoch = 0,
+    patient = false,
+    enrolment?: Enrolment,
+  ): Session {
     if (this.#closed) throw new TidelockError("CLOSED", "the connection is closed");
     // An earlier opening may have been given up. If it went on, it could reach the cluster last, and end this one.
     for (const earlier of this.#sessions) {
@@ -59,7 +76,7 @@ export class Connection {
         earlier.end(new TidelockError("SUPERSEDED", `${settings.client} has opened ${port} again`));
       }
     }
-    const session = new Session(this.#servers, port, settings, puts, epoch, patient);
+    const session = new Session(this.#servers, port, settings, puts, epoch, patient, enrolment);
     session.onEnd = (error) => this.#onEnd(session, error);
     if (!session.failure) this.#sessions.add(session);
     return session;
@@ -73,6 +90,18 @@ export class Connection {
       if (other.settings === session.settings && !other.atOpen) other.end(error);
     }
   }
+}
+
+/** Why the writer's numbers do not tell which records were put, if they do not. */
+function whyNoReplay(numbering: unknown, port: string, { client }: SessionSettings): TidelockError | undefined {
+  if (!numbering) return undefined;
+  if (numbering === Numbering.UNTOLD) {
+    const doubt = `a partition of ${port} could not say whether ${client} has put under another count or key`;
+    return new TidelockError("UNREACHABLE", `${doubt}. Open the writer again`);
+  }
+  const cause = `${client} has put to ${port} under another count of partitions or another key`;
+  const advice = "Put the rest under a new name";
+  return new TidelockError("REPARTITIONED", `${cause}, so its numbers do not tell which records were put. ${advice}`);
 }
 
 function chosenIndexes(port: string, routing: Routing, settings: SessionSettings, puts: boolean): readonly number[] {

@@ -14,9 +14,6 @@ const TIMEOUT: Refused = { outcome: "refused", seq: 0, partition: 0, reason: "ti
  * A take belongs to one partition. A named reader has one at each for every caller, and keeps the surplus for its next
  * callers or its name's next session. Any other has no more takes than callers, which `Rounds` moves about. Either way
  * a caller is refused for its timeout only when every partition has had nothing to give since then.
- *
- * At a log, a take subscribes the name at its own partition only. So there a named reader first asks them all, and
- * hands over no item until they have answered. It waits only briefly for one that is down, and asks that when it opens.
  */
 export class Gathering {
   readonly #sources: Source[];
@@ -26,8 +23,6 @@ export class Gathering {
   /** Those that may have an item which nobody has claimed, in the order of their turns. */
   readonly #stocked = new Set<Source>();
   #failure: TidelockError | undefined;
-  #subscribes = false;
-  #firstCallAtMs = Infinity;
   #advanceDue = false;
   #timer: NodeJS.Timeout | undefined;
 
@@ -43,7 +38,6 @@ export class Gathering {
 
   take(call: Call): void {
     if (this.#failure) throw this.#failure;
-    if (this.#firstCallAtMs === Infinity) this.#firstCallAtMs = performance.now();
     this.#waiting.set(call, undefined);
     this.#handOut();
     this.#advanceSoon();
@@ -57,8 +51,6 @@ export class Gathering {
 
   placeTakes(): void {
     const nowMs = performance.now();
-    for (const source of this.#sources) this.#subscribe(source);
-    if (this.#isSubscribing()) return;
     let [wanting, overdueMs, nextMs] = [0, -Infinity, Infinity];
     for (const [{ deadlineMs }, word] of this.#waiting) {
       if (word) continue;
@@ -82,8 +74,6 @@ export class Gathering {
 
   #onProgress(source: Source): void {
     const { session } = source;
-    this.#subscribes ||= !this.#rounds && Boolean(session.atOpen?.subscribes);
-    this.#subscribe(source);
     this.#stocked.add(source);
     this.#handOut();
     const [longest] = this.#waiting.keys();
@@ -99,19 +89,7 @@ export class Gathering {
     this.#advanceSoon();
   }
 
-  #subscribe(source: Source): void {
-    if (!this.#subscribes || this.#firstCallAtMs === Infinity || source.heardAtMs !== -Infinity) return;
-    const nowMs = performance.now();
-    if (source.takes.size === 0 && source.room(nowMs) > 0) source.take(1, nowMs);
-  }
-
-  #isSubscribing(): boolean {
-    if (!this.#subscribes || this.#failure || performance.now() >= this.#firstCallAtMs + GRACE_MS) return false;
-    return this.#sources.some((source) => source.heardAtMs === -Infinity);
-  }
-
   #handOut(): void {
-    if (this.#isSubscribing()) return;
     for (const source of this.#stocked) {
       const [longest] = this.#waiting.keys();
       if (!longest) return;
@@ -139,7 +117,7 @@ export class Gathering {
     }
     // Without taking ahead, a caller stays while a take could bring an item that nobody else would want.
     const takes = this.#rounds ? this.#liveTakes(nowMs) : 0;
-    let timed = this.#waiting.size > 0 && this.#isSubscribing();
+    let timed = false;
     for (const [call, word] of this.#waiting) {
       if (word && this.#waiting.size > takes) this.#tell(call, word);
       else timed ||= this.#rounds !== undefined || call.deadlineMs !== Infinity;
@@ -152,7 +130,8 @@ export class Gathering {
   /** Ends a wait whose time is up, once no partition that answers has anything more to say. */
   #judge(call: Call, nowMs: number): void {
     const unasked = this.#sources.filter((source) => source.emptyAtMs < call.deadlineMs);
-    const [stuck] = unasked;
+    // At a log, the others may only be waiting for one that has not opened.
+    const stuck = unasked.find((source) => !source.session.atOpen) ?? unasked[0];
     if (!stuck) {
       this.#waiting.set(call, TIMEOUT);
     } else if (nowMs >= call.deadlineMs + GRACE_MS && unasked.every((source) => source.isStuck(nowMs))) {

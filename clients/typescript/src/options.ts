@@ -112,6 +112,8 @@ export class SessionSettings {
   readonly keepOutcomes: boolean;
   forgetOnClose: boolean;
   seek: { to: string; where: string; acknowledge: boolean } | undefined;
+  /** Whether the name's numbers begin at a random one. */
+  renumbers = false;
   readonly resume: boolean;
   readonly stay: boolean;
   readonly acceptsFeeds: boolean;

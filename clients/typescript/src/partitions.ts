@@ -20,6 +20,7 @@ export class Partitions {
     readonly sessions: readonly Session[],
     readonly routing: Routing | undefined,
     puts: boolean,
+    private readonly noReplay: TidelockError | undefined,
   ) {
     this.single = sessions.length === 1 ? sessions[0] : undefined;
     this.gathering = puts || this.single ? undefined : new Gathering(sessions, !settings.forgetOnClose);
@@ -38,6 +39,12 @@ export class Partitions {
     if (this.single) return this.single;
     const advice = "Use partition(index), and give acknowledge or repeat the outcome in place of its seq";
     throw new RangeError(`${this.port} has partitions, and each has its own numbers. ${advice}`);
+  }
+
+  /** For the numbers by which a writer could replay its input. */
+  numbered(): Session {
+    if (this.noReplay) throw this.noReplay;
+    return this.only();
   }
 
   get(index: number): Session {
@@ -66,7 +73,7 @@ export class Partitions {
       await Promise.race([session.opened(), sleep(session.servers.settings.connectTimeoutMs, 0, { ref: false })]);
       if (!session.atOpen) throw session.whyNotOpen() ?? session.unreachable();
     }
-    return new Partitions(session.port, this.settings, [session], undefined, false);
+    return new Partitions(session.port, this.settings, [session], undefined, false, this.noReplay);
   }
 
   /** Resolves after the next answers, acknowledgement or end at any of them. */

@@ -12,7 +12,7 @@ import {
   type Unknown,
 } from "./values.js";
 import { Call, type Caller } from "./window.js";
-import { type Opened, toNumber } from "./wire.js";
+import { toNumber } from "./wire.js";
 
 export interface CallOptions {
   /** Without it, the call waits for as long as it takes, through any failover, and is never unknown. */
@@ -60,12 +60,15 @@ abstract class PortSession {
 
   /** The client's first unused seq when the session opened. Outcomes were kept between the two. */
   get nextSeqAtOpen(): number {
-    return toNumber(this.partitions.only().atOpen?.nextSeq);
+    return toNumber(this.partitions.numbered().atOpen?.nextSeq);
   }
 
-  /** The number that the next operation to enter the window will get. */
+  /**
+   * The number that the next operation to enter the window will get. This and `nextSeqAtOpen` throw `REPARTITIONED` for
+   * a writer that has put under another count of partitions or another key, since it would skip the wrong records.
+   */
   get nextSeq(): number {
-    return this.partitions.only().window.next;
+    return this.partitions.numbered().window.next;
   }
 
   /** How many operations in the window have not settled. */
@@ -129,11 +132,6 @@ export class Writer extends PortSession {
   /** This session at one partition, with that one's numbers. It waits for the partition to open. */
   async partition(index: number): Promise<Writer> {
     return new Writer(await this.partitions.one(index));
-  }
-
-  /** @internal */
-  openedAt(partition: number): Opened | undefined {
-    return this.partitions.get(partition).atOpen;
   }
 
   /** Where a put of the value would go. Throws if it lacks its key. */

@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Answers } from "./answers.js";
 import { Done } from "./done.js";
+import type { Enrolment, Member } from "./enrolment.js";
 import { TidelockError } from "./errors.js";
 import { Link, type Listener, TICK_MS } from "./link.js";
 import type { SessionSettings } from "./options.js";
@@ -74,6 +75,7 @@ export class Session implements Listener {
   #leaveSent = false;
   #leaveAnswered = false;
   #withdrawing = false;
+  #member: Member | undefined;
 
   /** A `patient` session is one of several partitions. It takes calls at once, and opens however late. */
   constructor(
@@ -83,7 +85,9 @@ export class Session implements Listener {
     puts: boolean,
     partitionEpoch: Epoch = 0,
     private readonly patient = false,
+    private readonly enrolment?: Enrolment,
   ) {
+    enrolment?.flushes.push(() => this.#flushSoon());
     this.#puts = puts;
     this.window = new Window(indexIn(port));
     this.#putters = new Putters(port, this.window, settings.resume);
@@ -97,7 +101,7 @@ export class Session implements Listener {
     const confirm = ephemeral && !puts;
     const open = { port, client, resume, ephemeral, stay, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
     const subscription = { throwaway: settings.forgetOnClose && !(puts || resume), seek: settings.seek ?? null };
-    this.#link = new Link(servers, { ...open, ...subscription }, this);
+    this.#link = new Link(servers, { ...open, ...subscription, renumber: settings.renumbers }, this);
     this.#link.askNext();
   }
 
@@ -249,6 +253,7 @@ export class Session implements Listener {
     this.#backOffUntil = 0;
     this.#cancelWanted = this.#forgetSent = false;
     this.#checkInDue = true;
+    this.#member = this.enrolment?.join(this.window.partition, opened);
     this.#receipts.opened(opened);
     this.#reviewReceipts();
     this.#flushSoon();
@@ -257,6 +262,7 @@ export class Session implements Listener {
   onResponse(response: Response): void {
     this.#apply(response);
     this.#receipts.heard(response);
+    if (response.subscribed) this.#member?.subscribed();
     this.#reviewReceipts();
     this.#leaveAnswered = this.#leaveSent;
     this.#progressed();
@@ -406,7 +412,10 @@ export class Session implements Listener {
       this.#link.leave();
       return { leave: true, ping: true };
     }
-    const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil && !this.#withdrawing;
+    const sendable = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil && !this.#withdrawing;
+    const sendOperations = sendable && (!this.#member || this.isClosing || this.#member.mayTake());
+    const subscribe = this.#member?.next();
+    if (subscribe) return { subscribe };
     if (!(sendOperations || this.#checkInDue || this.#cancelWanted || this.#done.isUnsent())) return undefined;
     this.#checkInDue = false;
     const request: Request = {};
@@ -426,7 +435,7 @@ export class Session implements Listener {
   /** A worker's name lasts only while it has a stream. Done must be saved first, since no later leader would hear it. */
   #restOrRouse(): void {
     const needsLink = this.window.unsettled > 0 || !this.isOpen || this.#done.isUnsent() || this.settings.ephemeral;
-    if (needsLink) {
+    if (needsLink || this.#member?.isAwaited()) {
       this.#busyAtTick = this.#ticks;
       this.#link.rouse();
     } else if (this.#ticks - this.#busyAtTick >= REST_TICKS && !this.#done.isAwaited() && this.#link.mayRest()) {

@@ -33,7 +33,9 @@ export class Tidelock {
 
   /** Opens a port behind a `stamp` and the `out` of a `mailbox`. Opening the name ends its earlier caller. */
   async caller(ask: string, reply: string, client: string, options: CallerOptions = {}): Promise<Caller> {
-    const writer = await this.writer(ask, { client });
+    const settings = new SessionSettings({ client });
+    settings.renumbers = true;
+    const writer = new Writer(await this.#connection.open(ask, settings, true));
     try {
       const partitions = writer.partitionCount > 1 ? writer.partitionIndexes : undefined;
       return new Caller(writer, await this.reader(reply, { client, partitions }), options);

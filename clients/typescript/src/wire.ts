@@ -12,6 +12,7 @@ export type CompletedRun = tidelock.v1.Completed.$Properties;
 export type NotCompleted = tidelock.v1.NotCompleted.$Properties;
 export type Partitioning = tidelock.v1.Partitioning.$Properties;
 export type Epoch = number | Long;
+export const Numbering = tidelock.v1.Numbering;
 export const By = tidelock.v1.Partitioning.By;
 
 /** The port that was to be opened has partitions. */

@@ -8,16 +8,13 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
 from tidelock._errors import Code, TidelockError, in_doubt
-from tidelock._partitions import Partitions
 from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
 
 if TYPE_CHECKING:
     from tidelock.aio import Reader, Writer
 
 Unawaited = Callable[[Completed], object]
-# The session and the seq in a request's stamp.
-_Number = tuple[str, int]
-_NO_REQUEST = "", 0
+_NO_REQUEST = 0
 
 
 class NoReplyError(Exception):
@@ -37,26 +34,23 @@ class NoReplyError(Exception):
 
 
 class Caller:
-    """Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name."""
+    """Puts requests to a port behind a `stamp`, and takes their replies from a `mailbox`, under one durable name.
 
-    def __init__(self, writer: "Writer", asked: Partitions, reader: "Reader", unawaited: Unawaited | None) -> None:
+    Each opening begins its numbers at a random one, so no other request of the name has had a call's `seq`.
+    """
+
+    def __init__(self, writer: "Writer", reader: "Reader", unawaited: Unawaited | None) -> None:
         self.client = writer.client
         self._writer = writer
         self._reader = reader
         self._unawaited = unawaited
-        self._asked = asked
-        # That of a reply which names none. It is empty if such a reply could be to a request made elsewhere.
-        self._implied_session = ""
-        one_connector = writer.port.partition("/")[0] == reader.port.partition("/")[0]
-        if asked.single is not None and asked.single.at_open.stamps_alone and one_connector:
-            self._implied_session = self._session(writer.partition_indexes[0])
-        self._awaited: dict[_Number, asyncio.Future[Payload]] = {}
+        self._awaited: dict[int, asyncio.Future[Payload]] = {}
         # A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody
         # awaits is held until all calls that had begun by then know their numbers.
         self._begun = 0
         self._unnumbered: dict[int, None] = {}
-        self._held: dict[_Number, Completed] = {}
-        self._held_until: deque[tuple[int, _Number]] = deque()
+        self._held: dict[int, Completed] = {}
+        self._held_until: deque[tuple[int, int]] = deque()
         self._failure: TidelockError | None = None
         self._taking = asyncio.create_task(self._take())
 
@@ -97,10 +91,10 @@ class Caller:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _await_reply(self, put: Outcome, reply: asyncio.Future[Payload]) -> _Number:
+    def _await_reply(self, put: Outcome, reply: asyncio.Future[Payload]) -> int:
         if isinstance(put, Refused):
             raise self._no_reply(put, f"was refused: {put.reason}")
-        number = self._session(put.partition), put.seq
+        number = put.seq
         if (early := self._held.pop(number, None)) is not None:
             reply.set_result(early.item)
             self._acknowledge(early)
@@ -153,14 +147,10 @@ class Caller:
         with suppress(TidelockError):
             self._reader.acknowledge(taken)
 
-    def _session(self, partition: int) -> str:
-        return f"{self._asked.get(partition).at_open.generation:x}"
-
-    def _request_of(self, reply: Payload) -> _Number:
+    def _request_of(self, reply: Payload) -> int:
         with suppress(ValueError, RecursionError):
             if (stamp := _stamp_in(reply.parse())) is not None and (seq := cast(float, stamp["seq"])) % 1 == 0:
-                session = stamp.get("session")
-                return session if isinstance(session, str) else self._implied_session, int(seq)
+                return int(seq)
         return _NO_REQUEST
 
     def _no_reply(self, put: Outcome, what: str) -> NoReplyError:

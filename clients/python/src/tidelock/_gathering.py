@@ -3,9 +3,6 @@
 A take belongs to one partition. A named reader has one at each for every caller, and keeps the surplus for its next
 callers or its name's next session. Any other has no more takes than callers, which `Rounds` moves about. Either way a
 caller is refused for its timeout only when every partition has had nothing to give since then.
-
-At a log, a take subscribes the name at its own partition only. So there a named reader first asks them all, and hands
-over no item until they have answered. It waits only briefly for one that is down, and asks that when it opens.
 """
 
 import asyncio
@@ -37,8 +34,7 @@ class Gathering:
         # The partitions that have yet to open, with the takes ahead that they are to get.
         self._owed = dict.fromkeys(self._sources, 0)
         self._failure: TidelockError | None = None
-        self._first_call_at = NEVER
-        self._advance_due = self._timer_set = self._subscribes = False
+        self._advance_due = self._timer_set = False
         for source in self._sources:
             source.session.on_progress = partial(self._on_progress, source)
 
@@ -48,7 +44,6 @@ class Gathering:
     def take(self, call: Call) -> None:
         if self._failure is not None:
             raise TidelockError(self._failure.code, self._failure.message)
-        self._first_call_at = min(self._first_call_at, time.monotonic())
         self._waiting[call] = None
         self._hand_out()
         self._advance_soon()
@@ -71,12 +66,6 @@ class Gathering:
 
     def place_takes(self) -> None:
         now = time.monotonic()
-        if self._subscribes and self._first_call_at != NEVER:
-            for source in self._sources:
-                if source.heard_at == -NEVER and not source.takes and source.room(now) > 0:
-                    source.take(1, now)
-            if self._is_subscribing():
-                return
         deadlines = [call.deadline for call, word in self._waiting.items() if word is None]
         overdue = max((each for each in deadlines if each <= now), default=-NEVER)
         deadline = min((each for each in deadlines if each > now), default=NEVER)
@@ -94,7 +83,6 @@ class Gathering:
     def _on_progress(self, source: Source) -> None:
         session = source.session
         if source in self._owed and session.has_opened:
-            self._subscribes |= self._rounds is None and session.at_open.subscribes
             if count := self._owed.pop(source):
                 source.take(count, NEVER)
             self.place_takes()  # At once, so that a receipt which was asked for covers them.
@@ -111,7 +99,7 @@ class Gathering:
 
     def _hand_out(self) -> None:
         """The session tells the caller, so that it also takes the item back if the caller gives up."""
-        while self._waiting and self._stocked and not self._is_subscribing():
+        while self._waiting and self._stocked:
             source = next(iter(self._stocked))
             if source.session.takers.unclaimed:
                 source.session.takers.add(self._waiting.popitem(last=False)[0])
@@ -119,11 +107,6 @@ class Gathering:
                 self._stocked.move_to_end(source)
             else:
                 del self._stocked[source]
-
-    def _is_subscribing(self) -> bool:
-        if not self._subscribes or self._failure or time.monotonic() >= self._first_call_at + GRACE_SECONDS:
-            return False
-        return any(source.heard_at == -NEVER for source in self._sources)
 
     def _advance_soon(self) -> None:
         if self._waiting and not self._advance_due:
@@ -143,7 +126,7 @@ class Gathering:
                 if word is not None and len(self._waiting) > takes:
                     self._tell(call, word)
             self.place_takes()
-            timed = self._rounds is not None or self._is_subscribing()
+            timed = self._rounds is not None
             if not self._timer_set and any(timed or call.deadline != NEVER for call in self._waiting):
                 self._timer_set = True
                 self._loop.call_later(TICK_SECONDS, self._on_timer)
@@ -158,6 +141,8 @@ class Gathering:
         if not unasked:
             self._waiting[call] = _TIMEOUT
         elif now >= call.deadline + GRACE_SECONDS and all(source.is_stuck(now) for source in unasked):
+            # At a log, the others may only be waiting for one that has not opened.
+            unasked.sort(key=lambda source: source.session.has_opened)
             stuck = unasked[0].session
             full = stuck.has_opened and not unasked[0].is_silent(now)
             why = "has too many unacknowledged items" if full else "has not answered"

@@ -103,6 +103,8 @@ class SessionOptions:
         self.keep_outcomes = keep_outcomes
         self.accepts_feeds = not keep_outcomes
         self.ephemeral = False
+        # Whether the name's numbers begin at a random one.
+        self.renumbers = False
         self.seek: wire.Seek | None = None
         # Whether its caller has stopped waiting for the opening.
         self.given_up = False

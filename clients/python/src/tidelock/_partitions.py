@@ -36,7 +36,10 @@ class _AllOf:
 class Partitions:
     """Made on the network's loop."""
 
-    def __init__(self, port: str, sessions: list[Session], routing: Routing | None, puts: bool) -> None:
+    def __init__(
+        self, port: str, sessions: list[Session], routing: Routing | None, puts: bool, no_replay: TidelockError | None
+    ) -> None:
+        self._no_replay = no_replay
         self.port = port
         self.options = sessions[0].options
         self.routing = routing
@@ -50,6 +53,12 @@ class Partitions:
             advice = "Use partition(index), and give acknowledge or repeat the outcome in place of its seq"
             raise ValueError(f"{self.port} has partitions, and each has its own numbers. {advice}")
         return self.single
+
+    def numbered(self) -> Session:
+        """For the numbers by which a writer could replay its input."""
+        if self._no_replay is not None:
+            raise TidelockError(self._no_replay.code, self._no_replay.message)
+        return self.only()
 
     def get(self, index: int) -> Session:
         if index not in self.sessions:
@@ -77,7 +86,7 @@ class Partitions:
         if not session.has_opened:
             session.require_open()
             raise session.unreachable()
-        return Partitions(session.port, [session], None, False)
+        return Partitions(session.port, [session], None, False, self._no_replay)
 
     def is_open(self) -> bool:
         return self.single.is_open() if self.single else all(map(Session.is_open, self.sessions.values()))

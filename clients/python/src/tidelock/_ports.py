@@ -7,6 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from itertools import chain
 
+from tidelock import _ports_pb2 as wire
+from tidelock._enrolment import Enrolment
 from tidelock._errors import Code, PartitionedError, TidelockError
 from tidelock._kept import KeptPuts
 from tidelock._options import ClusterOptions, SessionOptions
@@ -48,17 +50,25 @@ class Connection:
             if options.partitions not in (None, [whole.window.partition]):
                 whole.start_closing()
                 raise TidelockError(Code.BAD_REQUEST, f"{port} is not divided into partitions")
-            return Partitions(port, [whole], None, puts)
+            no_replay = _no_replay(whole.at_open.numbering, port, options) if puts and options.resume else None
+            if no_replay and options.starting_at:
+                whole.start_closing()
+                raise no_replay
+            return Partitions(port, [whole], None, puts, no_replay)
         answer = whole.failure.partitioning
         if answer.is_put_port != puts:
             raise wrong_direction(port, puts)
+        if (no_replay := _no_replay(answer.numbering, port, options)) and options.starting_at:
+            raise no_replay
         routing = Routing(port, answer)
         indexes = _indexes(port, routing, options, puts)
-        sessions = [start(port_in(port, index), answer.epoch, len(indexes) > 1) for index in indexes]
+        several = len(indexes) > 1
+        enrolment = Enrolment(indexes) if several and not (puts or options.forget_on_close) else None
+        sessions = [start(port_in(port, index), answer.epoch, several, enrolment) for index in indexes]
         if len(sessions) == 1:
             (await _opened(sessions[0])).require_open()
         with LOCK:
-            return Partitions(port, sessions, routing, puts)
+            return Partitions(port, sessions, routing, puts, no_replay)
 
     async def give_up(self, options: SessionOptions) -> None:
         """Closes the sessions that `open` began with these very options, whether or not they have opened yet."""
@@ -80,6 +90,7 @@ class Connection:
         port: str,
         epoch: int = 0,
         patient: bool = False,
+        enrolment: Enrolment | None = None,
     ) -> Session:
         if self._closed or options.given_up:
             raise TidelockError(Code.CLOSED, "the connection is closed")
@@ -87,7 +98,7 @@ class Connection:
         for earlier in [other for other in self._sessions if not other.opened.is_set() and other.port == port]:
             if options.resume and earlier.options.resume and earlier.options.client == options.client:
                 earlier.end(TidelockError(Code.SUPERSEDED, f"{options.client} has opened {port} again"))
-        session = Session(self._servers, port, options, puts, callers_loop, self._on_end, epoch, patient)
+        session = Session(self._servers, port, options, puts, callers_loop, self._on_end, epoch, patient, enrolment)
         if session.failure is None:
             self._sessions.add(session)
         return session
@@ -109,6 +120,20 @@ async def _opened(session: Session) -> Session:
         session.start_closing()
         raise
     return session
+
+
+def _no_replay(numbering: int, port: str, options: SessionOptions) -> TidelockError | None:
+    """Why the writer's numbers do not tell which records were put, if they do not."""
+    if numbering == wire.PRESENT:
+        return None
+    if numbering == wire.UNTOLD:
+        doubt = f"a partition of {port} could not say whether {options.client} has put under another count or key"
+        return TidelockError(Code.UNREACHABLE, f"{doubt}. Open the writer again")
+    return TidelockError(
+        Code.REPARTITIONED,
+        f"{options.client} has put to {port} under another count of partitions or another key, so its numbers do not"
+        " tell which records were put. Put the rest under a new name",
+    )
 
 
 def _indexes(port: str, routing: Routing, options: SessionOptions, puts: bool) -> list[int]:
@@ -146,13 +171,17 @@ class PortSession:
     @property
     def next_seq_at_open(self) -> int:
         """The client's first unused seq when the session opened. Outcomes were kept between the two."""
-        return self._partitions.only().at_open.next_seq
+        return self._partitions.numbered().at_open.next_seq
 
     @property
     def next_seq(self) -> int:
-        """The number that the next operation will get."""
+        """The number that the next operation will get.
+
+        This and `next_seq_at_open` raise `REPARTITIONED` for a writer that has put under another count of partitions or
+        another key, since it would skip the wrong records.
+        """
         self._catch_up()
-        return self._partitions.only().window.next
+        return self._partitions.numbered().window.next
 
     @property
     def outstanding(self) -> int:

@@ -5,6 +5,9 @@ from google.protobuf import message as _message
 from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
+EARLIER: Numbering
+PRESENT: Numbering
+UNTOLD: Numbering
 
 class Completed(_message.Message):
     __slots__ = ["first_seq", "negotiated", "opaque", "steps", "values"]
@@ -82,7 +85,7 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "resume", "seek", "session", "stay", "throwaway", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "renumber", "resume", "seek", "session", "stay", "throwaway", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -98,6 +101,7 @@ class Open(_message.Message):
     PORT_FIELD_NUMBER: _ClassVar[int]
     PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     RECONNECTS_FIELD_NUMBER: _ClassVar[int]
+    RENUMBER_FIELD_NUMBER: _ClassVar[int]
     RESUME_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -120,6 +124,7 @@ class Open(_message.Message):
     port: str
     protocol: int
     reconnects: bool
+    renumber: bool
     resume: bool
     seek: Seek
     session: int
@@ -127,10 +132,10 @@ class Open(_message.Message):
     throwaway: bool
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ..., renumber: bool = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "stamps_alone", "subscribes", "withdrawn"]
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "numbering", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "subscribed_at", "subscribes", "withdrawn"]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FALLBACKS_FIELD_NUMBER: _ClassVar[int]
@@ -138,12 +143,13 @@ class Opened(_message.Message):
     IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
+    NUMBERING_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     OTHERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVES_REQUESTS_FIELD_NUMBER: _ClassVar[int]
-    STAMPS_ALONE_FIELD_NUMBER: _ClassVar[int]
+    SUBSCRIBED_AT_FIELD_NUMBER: _ClassVar[int]
     SUBSCRIBES_FIELD_NUMBER: _ClassVar[int]
     WITHDRAWN_FIELD_NUMBER: _ClassVar[int]
     cluster: str
@@ -153,18 +159,19 @@ class Opened(_message.Message):
     is_put_port: bool
     leader: str
     next_seq: int
+    numbering: Numbering
     offset: int
     others_silent: bool
     relayed: bool
     saved_through: int
     saves_requests: bool
-    stamps_alone: bool
+    subscribed_at: _containers.RepeatedScalarFieldContainer[int]
     subscribes: bool
     withdrawn: bool
-    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ..., stamps_alone: bool = ..., subscribes: bool = ...) -> None: ...
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ..., subscribes: bool = ..., subscribed_at: _Optional[_Iterable[int]] = ..., numbering: _Optional[_Union[Numbering, str]] = ...) -> None: ...
 
 class Partitioning(_message.Message):
-    __slots__ = ["by", "count", "epoch", "field", "is_put_port"]
+    __slots__ = ["by", "count", "epoch", "field", "is_put_port", "numbering"]
     class By(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BY_FIELD_NUMBER: _ClassVar[int]
@@ -174,6 +181,7 @@ class Partitioning(_message.Message):
     FIELD_FIELD_NUMBER: _ClassVar[int]
     IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
     ITEM: Partitioning.By
+    NUMBERING_FIELD_NUMBER: _ClassVar[int]
     TICKET: Partitioning.By
     WRITER: Partitioning.By
     by: Partitioning.By
@@ -181,7 +189,8 @@ class Partitioning(_message.Message):
     epoch: int
     field: str
     is_put_port: bool
-    def __init__(self, count: _Optional[int] = ..., epoch: _Optional[int] = ..., is_put_port: bool = ..., by: _Optional[_Union[Partitioning.By, str]] = ..., field: _Optional[str] = ...) -> None: ...
+    numbering: Numbering
+    def __init__(self, count: _Optional[int] = ..., epoch: _Optional[int] = ..., is_put_port: bool = ..., by: _Optional[_Union[Partitioning.By, str]] = ..., field: _Optional[str] = ..., numbering: _Optional[_Union[Numbering, str]] = ...) -> None: ...
 
 class Puts(_message.Message):
     __slots__ = ["cancelled", "first_seq", "opaque", "timeout_ms", "values", "waited_ms"]
@@ -216,7 +225,7 @@ class Redirect(_message.Message):
     def __init__(self, leader: _Optional[str] = ..., fallbacks: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["cancel", "done", "feed_lost", "forget", "leave", "open", "ping", "puts", "recall", "received", "takes"]
+    __slots__ = ["cancel", "done", "feed_lost", "forget", "leave", "open", "ping", "puts", "recall", "received", "subscribe", "takes"]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FEED_LOST_FIELD_NUMBER: _ClassVar[int]
@@ -227,6 +236,7 @@ class Request(_message.Message):
     PUTS_FIELD_NUMBER: _ClassVar[int]
     RECALL_FIELD_NUMBER: _ClassVar[int]
     RECEIVED_FIELD_NUMBER: _ClassVar[int]
+    SUBSCRIBE_FIELD_NUMBER: _ClassVar[int]
     TAKES_FIELD_NUMBER: _ClassVar[int]
     cancel: bool
     done: int
@@ -238,11 +248,12 @@ class Request(_message.Message):
     puts: _containers.RepeatedCompositeFieldContainer[Puts]
     recall: Recall
     received: int
+    subscribe: Subscribe
     takes: _containers.RepeatedCompositeFieldContainer[Takes]
-    def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., done: _Optional[int] = ..., puts: _Optional[_Iterable[_Union[Puts, _Mapping]]] = ..., takes: _Optional[_Iterable[_Union[Takes, _Mapping]]] = ..., cancel: bool = ..., forget: bool = ..., ping: bool = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., received: _Optional[int] = ..., feed_lost: bool = ..., leave: bool = ...) -> None: ...
+    def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., done: _Optional[int] = ..., puts: _Optional[_Iterable[_Union[Puts, _Mapping]]] = ..., takes: _Optional[_Iterable[_Union[Takes, _Mapping]]] = ..., cancel: bool = ..., forget: bool = ..., ping: bool = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., received: _Optional[int] = ..., feed_lost: bool = ..., leave: bool = ..., subscribe: _Optional[_Union[Subscribe, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms", "saved_through"]
+    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms", "saved_through", "subscribed"]
     COMPLETED_FIELD_NUMBER: _ClassVar[int]
     DONE_SAVED_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
@@ -254,6 +265,7 @@ class Response(_message.Message):
     REDIRECT_FIELD_NUMBER: _ClassVar[int]
     REQUEST_GAP_MS_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    SUBSCRIBED_FIELD_NUMBER: _ClassVar[int]
     completed: _containers.RepeatedCompositeFieldContainer[Completed]
     done_saved: int
     error: Error
@@ -265,7 +277,8 @@ class Response(_message.Message):
     redirect: Redirect
     request_gap_ms: int
     saved_through: int
-    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., saved_through: _Optional[int] = ...) -> None: ...
+    subscribed: bool
+    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., saved_through: _Optional[int] = ..., subscribed: bool = ...) -> None: ...
 
 class Seek(_message.Message):
     __slots__ = ["acknowledge", "to", "where"]
@@ -276,6 +289,12 @@ class Seek(_message.Message):
     to: str
     where: str
     def __init__(self, to: _Optional[str] = ..., where: _Optional[str] = ..., acknowledge: bool = ...) -> None: ...
+
+class Subscribe(_message.Message):
+    __slots__ = ["partitions"]
+    PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    partitions: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, partitions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Takes(_message.Message):
     __slots__ = ["cancelled", "count", "first_seq", "timeout_ms", "waited_ms"]
@@ -290,3 +309,6 @@ class Takes(_message.Message):
     timeout_ms: int
     waited_ms: int
     def __init__(self, first_seq: _Optional[int] = ..., count: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., waited_ms: _Optional[int] = ..., cancelled: bool = ...) -> None: ...
+
+class Numbering(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []

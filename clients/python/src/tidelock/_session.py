@@ -17,6 +17,7 @@ from tidelock import _ports_pb2 as wire
 from tidelock._answers import Answers
 from tidelock._done import Done
 from tidelock._errands import ERRANDS, Batch
+from tidelock._enrolment import Enrolment, Member
 from tidelock._errors import Code, TidelockError
 from tidelock._link import Link
 from tidelock._options import SessionOptions
@@ -71,9 +72,14 @@ class Session:
         on_end: Callable[["Session"], None],
         partition_epoch: int = 0,
         patient: bool = False,
+        enrolment: Enrolment | None = None,
     ) -> None:
         """A `patient` session is one of several partitions. It takes calls at once, and opens however late."""
         self._patient = patient
+        self._enrolment = enrolment
+        self._member: Member | None = None
+        if enrolment is not None:
+            enrolment.flushes.append(self.flush)
         self.has_opened = False
         self._unnumbered_bytes = 0
         self._early_receipts: list[Promise] = []
@@ -120,6 +126,7 @@ class Session:
         opening.ephemeral = options.ephemeral
         opening.partition_epoch = partition_epoch
         opening.stay = options.stays
+        opening.renumber = options.renumbers
         opening.confirm = options.ephemeral and not puts
         opening.throwaway = options.forget_on_close and not (puts or options.resume)
         if options.seek is not None:
@@ -357,6 +364,8 @@ class Session:
             self._back_off_until = 0
             self._cancel_wanted = self._forget_sent = False
             self._check_in_due = True
+            if self._enrolment is not None:
+                self._member = self._enrolment.join(self.window.partition, opened)
             self._receipts.opened(opened)
             self.on_progress()
             self._ask_early_receipts()
@@ -372,6 +381,8 @@ class Session:
             self._keep_ticking()
             self._apply(response)
             self._receipts.heard(response)
+            if self._member and response.subscribed:
+                self._member.subscribed()
             self._leave_answered = self._leave_sent
             self._admit()
             self.on_progress()
@@ -399,6 +410,10 @@ class Session:
                 self._link.leave()
                 return wire.Request(leave=True, ping=True)
             send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until and not self._withdrawing
+            if self._member:
+                send_operations = send_operations and (self.closing_since is not None or self._member.may_take())
+                if (subscribe := self._member.next()) is not None:
+                    return wire.Request(subscribe=subscribe)
             if not (send_operations or self._check_in_due or self._cancel_wanted or self._done.is_unsent()):
                 return None
             self._check_in_due = False
@@ -499,7 +514,7 @@ class Session:
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
             finished = finished and not self.putters.backlog and not self._is_leaving()
             self._done_accounted_for |= finished
-            needs_link = not finished and (self.window.unsettled > 0 or not self.is_open() or self._done.is_unsent())
+            needs_link = not finished and (self._awaits_answers() or self._done.is_unsent())
         if needs_link:
             self._link.rouse()
         self._link.wake()
@@ -513,8 +528,11 @@ class Session:
             self._ticking = True
             self._loop.call_soon_threadsafe(self.servers.ticker.add, self._tick)
 
+    def _awaits_answers(self) -> bool:
+        return self.window.unsettled > 0 or not self.is_open() or bool(self._member and self._member.is_awaited())
+
     def _is_idle(self) -> bool:
-        busy = self._flush_due or self._has_timeouts or self.window.unsettled > 0 or not self.is_open()
+        busy = self._flush_due or self._has_timeouts or self._awaits_answers()
         return not (busy or self._done.waiters or self._done.is_unsent()) and self._link.is_calm()
 
     def _rest_later(self) -> None:
@@ -551,7 +569,7 @@ class Session:
                 self.flush()
             if self.closing_since is not None and (self._ticks - self.closing_since) % _LEAVE_TICKS == 0:
                 self.flush()
-            expects_answers = self.window.unsettled > 0 or not self.is_open() or bool(self._done.waiters)
+            expects_answers = self._awaits_answers() or bool(self._done.waiters)
         self._deliver()
         is_late = self._ticks * TICK_SECONDS > self.servers.options.connect_timeout
         if is_late and not (self.has_opened or self._patient):

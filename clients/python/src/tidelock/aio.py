@@ -234,11 +234,13 @@ class Tidelock:
 
     async def caller(self, ask: str, reply: str, client: str, *, unawaited: Unawaited | None = None) -> Caller:
         """See `tidelock.Tidelock.caller`. `unawaited` runs on this loop."""
-        writer = await self.writer(ask, client)
+        options = SessionOptions(client, None, MAX_WINDOW, False)
+        options.renumbers = True
+        writer = Writer(await self._open(ask, options, puts=True), asyncio.Future)
         try:
             partitions = writer.partition_indexes if writer.partition_count > 1 else None
             reader = await self.reader(reply, client, partitions=partitions)
-            return Caller(writer, writer._partitions, reader, unawaited)
+            return Caller(writer, reader, unawaited)
         except BaseException:
             await writer.close()
             raise

@@ -11,15 +11,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts requests to a port behind a {@code stamp}, and takes their replies from a {@code mailbox}, both under one durable name.
  * {@link Tidelock#caller} opens one. Any thread may call, and any number of calls may be under way.
  *
- * <p>A reply is known by the {@code seq} and {@code session} of its request's stamp, which is its {@code job}, as in what leaves a
- * {@code jobs}, or else the reply itself. The {@code seq} will do where no other port or partition could have given it.
+ * <p>A reply is known by the {@code seq} of its request's stamp, which is its {@code job}, as in what leaves a {@code jobs}, or else
+ * the reply itself. Each opening begins its numbers at a random one, so no other request of the name has had that {@code seq}.
  */
 public final class Caller implements AutoCloseable {
     /** Hears how one call goes, on the connection's network thread, so it must not block. */
@@ -33,28 +32,15 @@ public final class Caller implements AutoCloseable {
         void onFailure(RuntimeException error);
     }
 
-    private record Numbered(String session, long seq) {}
-
-    /** The writer at one partition. */
-    private record Asker(PortWriter writer, String session) {}
-
-    /** Where a reply may have its request's stamp. */
-    private record StampPlace(KeyPath seq, KeyPath session) {}
-
-    private static final List<StampPlace> STAMP_PLACES = Stream.of("job.", "")
-            .map(place -> new StampPlace(KeyPath.of(place + "seq"), KeyPath.of(place + "session")))
-            .toList();
-    private static final Numbered NO_REQUEST = new Numbered("", 0);
+    private static final List<KeyPath> SEQ_PLACES = List.of(KeyPath.of("job.seq"), KeyPath.of("seq"));
+    private static final long NO_REQUEST = 0;
 
     private final PortWriter writer;
     private final PortReader reader;
     private final ScheduledExecutorService loop;
     private final Consumer<Outcome.Completed> unawaited;
-    private final Map<Numbered, Request> awaited = new ConcurrentHashMap<>();
-    private final Map<Integer, Asker> byPartition = new ConcurrentHashMap<>();
-
-    /** That of a reply which names none. It is empty if such a reply could be to a request made elsewhere. */
-    private volatile String impliedSession = "";
+    private final Map<Long, Request> awaited = new ConcurrentHashMap<>();
+    private final Map<Integer, PortWriter> byPartition = new ConcurrentHashMap<>();
 
     private volatile @Nullable TidelockException failure;
 
@@ -66,30 +52,17 @@ public final class Caller implements AutoCloseable {
     }
 
     void start() {
-        if (writer.partitionIndexes().size() == 1) {
-            Asker only = asker(writer.partitionIndexes().get(0));
-            if (only.writer.partitions.only().atOpen().getStampsAlone()
-                    && connector(writer).equals(connector(reader))) {
-                impliedSession = only.session;
-            }
-        }
         reader.subscribe(new Replies());
     }
 
-    private static String connector(PortSession session) {
-        return session.port().substring(0, session.port().indexOf('/'));
-    }
-
     /** Waits for that partition to open. */
-    private Asker asker(int partition) {
-        Asker asker = byPartition.get(partition);
-        if (asker == null) {
-            PortWriter own = writer.partition(partition);
-            asker = new Asker(
-                    own, Long.toHexString(own.partitions.only().atOpen().getGeneration()));
-            byPartition.put(partition, asker);
+    private PortWriter writerAt(int partition) {
+        PortWriter own = byPartition.get(partition);
+        if (own == null) {
+            own = writer.partition(partition);
+            byPartition.put(partition, own);
         }
-        return asker;
+        return own;
     }
 
     public String client() {
@@ -121,26 +94,25 @@ public final class Caller implements AutoCloseable {
 
     /** The cheapest form. Returns the request's {@code seq}. From a listener, call it only while the {@link #requests} have room. */
     public long call(Payload value, @Nullable Duration timeout, Listener listener) {
-        Asker asker = asker(writer.partitionOf(value));
-        PortWriter own = asker.writer;
+        PortWriter own = writerAt(writer.partitionOf(value));
         Request request = new Request(listener);
         requireOpen();
         // The session sends nothing while its lock is held, so the reply cannot come before it is awaited.
         synchronized (own.partitions.only()) {
             long seq = own.put(value, timeout, request);
-            request.number = new Numbered(asker.session, seq);
+            request.number = seq;
             if (seq > 0) {
                 awaited.put(request.number, request);
             }
         }
         TidelockException error = failure;
-        if (error != null && request.number.seq() > 0) {
+        if (error != null && request.number > 0) {
             loop.execute(() -> request.fail(error));
         }
         if (timeout != null) {
             loop.execute(() -> request.startTimer(timeout));
         }
-        return request.number.seq();
+        return request.number;
     }
 
     /** The writer of its requests, for its figures. The reply to what is put there directly goes unawaited. */
@@ -196,12 +168,11 @@ public final class Caller implements AutoCloseable {
         awaited.values().forEach(request -> request.fail(error));
     }
 
-    private Numbered requestOf(Payload reply) {
+    private long requestOf(Payload reply) {
         byte[] json = reply.toByteArray();
-        for (StampPlace place : STAMP_PLACES) {
-            if (place.seq.key(json) instanceof Double seq) {
-                String session = place.session.key(json) instanceof String named ? named : impliedSession;
-                return seq % 1 == 0 ? new Numbered(session, seq.longValue()) : NO_REQUEST;
+        for (KeyPath place : SEQ_PLACES) {
+            if (place.key(json) instanceof Double seq) {
+                return seq % 1 == 0 ? seq.longValue() : NO_REQUEST;
             }
         }
         return NO_REQUEST;
@@ -233,8 +204,8 @@ public final class Caller implements AutoCloseable {
     private final class Request implements Callback {
         final Listener listener;
 
-        /** Its seq stays 0 if the caller was closed while it waited for room. */
-        volatile Numbered number = NO_REQUEST;
+        /** It stays 0 if the caller was closed while it waited for room. */
+        volatile long number = NO_REQUEST;
 
         private volatile @Nullable Future<?> timer;
 
@@ -268,7 +239,7 @@ public final class Caller implements AutoCloseable {
         public void onOutcome(Outcome outcome) {
             listener.onAsked(outcome);
             if (outcome instanceof Outcome.Refused refused) {
-                fail(new NoReplyException(number.seq(), true, describe("was refused: " + refused.reason())));
+                fail(new NoReplyException(number, true, describe("was refused: " + refused.reason())));
             } else {
                 mayBeIn = true;
                 failIfOverdue();
@@ -281,7 +252,7 @@ public final class Caller implements AutoCloseable {
         }
 
         void fail(RuntimeException error) {
-            if (number.seq() == 0 || awaited.remove(number, this)) {
+            if (number == 0 || awaited.remove(number, this)) {
                 stopTimer();
                 listener.onFailure(error);
             }
@@ -289,13 +260,12 @@ public final class Caller implements AutoCloseable {
 
         private void failIfOverdue() {
             if (isOverdue && mayBeIn) {
-                fail(new NoReplyException(
-                        number.seq(), false, describe("has no reply yet, and may still be carried out")));
+                fail(new NoReplyException(number, false, describe("has no reply yet, and may still be carried out")));
             }
         }
 
         private String describe(String what) {
-            return "call " + number.seq() + " at " + writer.port() + " " + what;
+            return "call " + number + " at " + writer.port() + " " + what;
         }
     }
 }

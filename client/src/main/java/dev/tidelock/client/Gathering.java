@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A take belongs to one partition. A reader that takes ahead has one at each for every caller, and keeps the surplus for its next
  * callers or its name's next session. Any other has no more takes than callers, which {@link Rounds} moves about. Either way a caller is
  * refused for its timeout only when every partition has had nothing to give since then.
- *
- * <p>At a log, a take subscribes the name at its own partition only. So there a named reader first asks them all, and hands over no item
- * until they have answered. It waits only briefly for one that is down, and asks that when it opens.
  */
 final class Gathering {
     static final Outcome.Refused TIMEOUT = new Outcome.Refused(0, "timeout");
@@ -39,16 +36,12 @@ final class Gathering {
 
     private final Queue<Outcome.Completed> ahead = new ArrayDeque<>();
     private News.@Nullable Failure failure;
-    private final boolean named;
-    private boolean subscribes;
-    private long firstCallAt = Source.NEVER;
     private int callers;
     private boolean advanceIsDue;
     private boolean timerIsSet;
 
     Gathering(Partitions partitions) {
         port = partitions.port;
-        named = !partitions.options.forgetOnClose();
         loop = partitions.servers.loop().executor();
         sources = partitions.all.stream()
                 .map(partition -> new Source(partition.index, this::onWord))
@@ -64,8 +57,7 @@ final class Gathering {
         if (failure != null) {
             throw failure.error().at(failure.error().partition());
         }
-        firstCallAt = Math.min(firstCallAt, now());
-        if (call.hearsOnce && !ahead.isEmpty() && !isSubscribing()) {
+        if (call.hearsOnce && !ahead.isEmpty()) {
             // A future that nobody has yet has no need of the loop.
             call.callback.onOutcome(ahead.remove());
             return;
@@ -78,16 +70,9 @@ final class Gathering {
     }
 
     private void handOut() {
-        while (!ahead.isEmpty() && !waiting.isEmpty() && !isSubscribing()) {
+        while (!ahead.isEmpty() && !waiting.isEmpty()) {
             tell(waiting.iterator().next(), ahead.remove());
         }
-    }
-
-    private boolean isSubscribing() {
-        return subscribes
-                && failure == null
-                && now() < firstCallAt + Answers.GRACE_NANOS
-                && !sources.stream().allMatch(Source::hasAnswered);
     }
 
     /** Ends one caller's wait. Returns false if it has its last word already, or is about to hear it. */
@@ -136,7 +121,6 @@ final class Gathering {
 
     private synchronized void opened(Source source, Session session) {
         source.session = session;
-        subscribes |= named && session.atOpen().getSubscribes();
         var unused = session.ended().thenAcceptAsync(error -> fail(0, error.at(source.index)), loop);
         placeTakes();
         advanceSoon();
@@ -189,9 +173,7 @@ final class Gathering {
             calls.forEach(call -> judge(call, now));
             calls.forEach(call -> release(call, now));
             placeTakes();
-            if (!timerIsSet
-                    && callers > 0
-                    && (rounds != null || isSubscribing() || calls.stream().anyMatch(Call::isTimed))) {
+            if (!timerIsSet && callers > 0 && (rounds != null || calls.stream().anyMatch(Call::isTimed))) {
                 timerIsSet = true;
                 var unused = loop.schedule(this::onTimer, Loop.TICK_MILLIS, TimeUnit.MILLISECONDS);
             }
@@ -216,7 +198,11 @@ final class Gathering {
             ending.put(call, TIMEOUT);
         } else if (now >= deadline + Answers.GRACE_NANOS && unasked.stream().allMatch(source -> isStuck(source, now))) {
             ending.put(call, TIMEOUT);
-            Source stuck = unasked.get(0);
+            // At a log, the others may only be waiting for one that has not opened.
+            Source stuck = unasked.stream()
+                    .filter(source -> source.session == null)
+                    .findFirst()
+                    .orElse(unasked.get(0));
             boolean full = stuck.session != null && !stuck.isSilent(now);
             String why = full ? " has too many unacknowledged items" : " has not answered";
             Outcome unknown = new Outcome.Unknown(0, "partition " + stuck.index + why, stuck.index);
@@ -249,16 +235,6 @@ final class Gathering {
     }
 
     private void place(long now) {
-        if (subscribes && firstCallAt != Source.NEVER) {
-            for (Source source : sources) {
-                if (!source.hasAnswered() && source.takes == 0 && source.room(now) > 0) {
-                    source.take(1, now, now);
-                }
-            }
-            if (isSubscribing()) {
-                return;
-            }
-        }
         int wanting = 0;
         long overdue = -1;
         long next = Source.NEVER;

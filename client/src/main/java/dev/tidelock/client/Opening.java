@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.Numbering;
 import dev.tidelock.client.proto.Partitioning;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.keys.Routing;
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Opening {
     /** Makes a session of the connection, and starts it. */
     interface Sessions {
-        /** A {@code patient} one tries until it is closed. */
-        Session start(String port, SessionOptions options, boolean puts, long partitionEpoch, boolean patient);
+        Session start(String port, SessionOptions options, boolean puts, Terms terms);
     }
 
     final CompletableFuture<Partitions> result;
@@ -26,6 +26,7 @@ final class Opening {
     private final String port;
     private final SessionOptions options;
     private final boolean puts;
+    private final Terms terms;
 
     /** The one that the result waits for. */
     private Session awaited;
@@ -40,14 +41,16 @@ final class Opening {
             Set<Partitions> unclosed,
             String port,
             SessionOptions options,
-            boolean puts) {
+            boolean puts,
+            Terms terms) {
         this.servers = servers;
         this.sessions = sessions;
         this.unclosed = unclosed;
         this.port = port;
         this.options = options;
         this.puts = puts;
-        Session whole = sessions.start(port, options, puts, 0, false);
+        this.terms = terms;
+        Session whole = sessions.start(port, options, puts, terms);
         awaited = whole;
         result = whole.opened()
                 .thenApply(this::undivided)
@@ -72,7 +75,15 @@ final class Opening {
             var unused = open.close();
             throw new TidelockException(Code.BAD_REQUEST, port + " is not divided into partitions");
         }
-        return Partitions.of(open);
+        Numbering numbering = Numbering.PRESENT;
+        if (puts && options.resumes()) {
+            numbering = open.atOpen().getNumbering();
+        }
+        if (numbering != Numbering.PRESENT && options.firstSeq() > 0) {
+            var unused = open.close();
+            throw Partitions.noReplay(numbering, port, options);
+        }
+        return Partitions.of(open, numbering);
     }
 
     private synchronized CompletableFuture<Partitions> divide(TidelockException refusal) {
@@ -86,18 +97,25 @@ final class Opening {
         if (answer.getBy() == Partitioning.By.UNRECOGNIZED) {
             throw refusal;
         }
+        if (answer.getNumbering() != Numbering.PRESENT && options.firstSeq() > 0) {
+            throw Partitions.noReplay(answer.getNumbering(), port, options);
+        }
         Routing routing =
                 new Routing(answer.getCount(), Routing.By.valueOf(answer.getBy().name()), answer.getField());
         List<Integer> indexes = indexes(routing);
         if (indexes.size() == 1) {
-            awaited = sessions.start(PartitionNames.of(port, indexes.get(0)), options, puts, answer.getEpoch(), false);
+            awaited = sessions.start(
+                    PartitionNames.of(port, indexes.get(0)), options, puts, terms.atOnlyPartition(answer.getEpoch()));
             return awaited.opened()
-                    .thenApply(open -> new Partitions(servers, port, options, routing, List.of(Partition.of(open))));
+                    .thenApply(open -> new Partitions(
+                            servers, port, options, routing, List.of(Partition.of(open)), answer.getNumbering()));
         }
+        Terms each = terms.amongPartitions(
+                answer.getEpoch(), puts || options.forgetOnClose() ? null : new Enrolment(indexes));
         List<Partition> all = indexes.stream()
-                .map(index -> new Partition(index, servers.loop(), options, () -> start(index, answer.getEpoch())))
+                .map(index -> new Partition(index, servers.loop(), options, () -> start(index, each)))
                 .toList();
-        Partitions partitions = new Partitions(servers, port, options, routing, all);
+        Partitions partitions = new Partitions(servers, port, options, routing, all, answer.getNumbering());
         routed = partitions;
         unclosed.add(partitions);
         var unused = partitions.closing().thenRun(() -> unclosed.remove(partitions));
@@ -115,8 +133,8 @@ final class Opening {
         return CompletableFuture.completedFuture(partitions);
     }
 
-    private Session start(int index, long epoch) {
-        Session session = sessions.start(PartitionNames.of(port, index), options, puts, epoch, true);
+    private Session start(int index, Terms each) {
+        Session session = sessions.start(PartitionNames.of(port, index), options, puts, each);
         var unused = session.ended().thenAcceptAsync(this::ended, servers.loop().executor());
         return session;
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.Numbering;
 import dev.tidelock.keys.BackingArray;
 import dev.tidelock.keys.Routing;
 import java.util.Collection;
@@ -19,10 +20,18 @@ final class Partitions {
     /** Null if the port was not routed. */
     private final @Nullable Routing routing;
 
+    private final Numbering numbering;
     private final @Nullable Partition[] byIndex;
     private final CompletableFuture<Void> closing = new CompletableFuture<>();
 
-    Partitions(Servers servers, String port, SessionOptions options, @Nullable Routing routing, List<Partition> all) {
+    Partitions(
+            Servers servers,
+            String port,
+            SessionOptions options,
+            @Nullable Routing routing,
+            List<Partition> all,
+            Numbering numbering) {
+        this.numbering = numbering;
         this.servers = servers;
         this.port = port;
         this.options = options;
@@ -32,8 +41,8 @@ final class Partitions {
         all.forEach(partition -> byIndex[partition.index] = partition);
     }
 
-    static Partitions of(Session open) {
-        return new Partitions(open.servers, open.port, open.options, null, List.of(Partition.of(open)));
+    static Partitions of(Session open, Numbering numbering) {
+        return new Partitions(open.servers, open.port, open.options, null, List.of(Partition.of(open)), numbering);
     }
 
     boolean isRouted() {
@@ -73,6 +82,27 @@ final class Partitions {
         return session;
     }
 
+    /** For the numbers by which a writer could replay its input. */
+    Session numbered() {
+        if (numbering != Numbering.PRESENT) {
+            throw noReplay(numbering, port, options);
+        }
+        return only();
+    }
+
+    static TidelockException noReplay(Numbering numbering, String port, SessionOptions options) {
+        String name = options.client();
+        return numbering == Numbering.UNTOLD
+                ? new TidelockException(
+                        Code.UNREACHABLE,
+                        "a partition of " + port + " could not say whether " + name
+                                + " has put under another count or key. Open the writer again")
+                : new TidelockException(
+                        Code.REPARTITIONED,
+                        name + " has put to " + port + " under another count of partitions or"
+                                + " another key, so its numbers do not tell which records were put. Put the rest under a new name");
+    }
+
     /** Waits for one partition to open, for as long as a connection may take. It goes on opening if that fails. */
     Partitions await(int index) {
         Partition partition = get(index);
@@ -86,7 +116,7 @@ final class Partitions {
                                     "cannot open partition " + index + " of " + port + " at " + servers.options())
                             .at(index));
         }
-        return of(session);
+        return of(session, numbering);
     }
 
     /** What each partition that is in use makes of it, once that has opened. */

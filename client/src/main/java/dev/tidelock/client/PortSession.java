@@ -46,9 +46,14 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
         return partitions.options.client();
     }
 
-    /** The number that the next operation will get. */
+    /**
+     * The number that the next operation will get.
+     *
+     * @throws TidelockException with {@code REPARTITIONED} for a writer that has put under another count of partitions or another key,
+     *     since it would skip the wrong records. So does {@link #nextSeqAtOpen}.
+     */
     public long nextSeq() {
-        return partitions.only().nextSeq();
+        return partitions.numbered().nextSeq();
     }
 
     /** Tells the session's cluster from every other. */
@@ -63,7 +68,7 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
 
     /** The client's first unused {@code seq} when the session opened. Outcomes were kept between the two. */
     public long nextSeqAtOpen() {
-        return partitions.only().atOpen().getNextSeq();
+        return partitions.numbered().atOpen().getNextSeq();
     }
 
     /** How many operations have not settled. */

@@ -2,6 +2,7 @@ package dev.tidelock.client;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tidelock.client.proto.Numbering;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,11 @@ public final class PortWriter extends PortSession {
     @Override
     public PortWriter partition(int index) {
         return new PortWriter(partitions.await(index), unheard);
+    }
+
+    /** This session at one partition, for a program that does not replay by its numbers. It gives them even if they span a change of partitions. */
+    public PortWriter appending() {
+        return new PortWriter(Partitions.of(partitions.only(), Numbering.PRESENT), unheard);
     }
 
     /**

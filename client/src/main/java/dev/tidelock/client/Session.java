@@ -8,6 +8,7 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Subscribe;
 import dev.tidelock.keys.PartitionNames;
 import io.netty.channel.EventLoop;
 import java.util.Collection;
@@ -63,6 +64,9 @@ final class Session implements Link.Listener {
 
     private final Receipts receipts = new Receipts();
 
+    private final @Nullable Enrolment enrolment;
+    private Enrolment.@Nullable Member member;
+
     private Opened atOpen = Opened.getDefaultInstance();
     private @Nullable TidelockException failure;
     private @Nullable Callback watcher;
@@ -105,20 +109,13 @@ final class Session implements Link.Listener {
     /** Whether {@code close} has nothing more to say of {@code done}. */
     private boolean doneAccountedFor;
 
-    Session(
-            Servers servers,
-            String port,
-            SessionOptions options,
-            boolean puts,
-            long partitionEpoch,
-            boolean patient,
-            @Nullable Seek seek,
-            Consumer<Session> onEnd) {
+    Session(Servers servers, String port, SessionOptions options, boolean puts, Terms terms, Consumer<Session> onEnd) {
         this.servers = servers;
         this.port = port;
         this.options = options;
         this.puts = puts;
-        this.patient = patient;
+        patient = terms.patient();
+        enrolment = terms.enrolment();
         this.onEnd = onEnd;
         partition = Math.max(0, PartitionNames.indexOf(port));
         news = new News(partition);
@@ -130,7 +127,8 @@ final class Session implements Link.Listener {
         answers = new Answers(window, partition, puts ? putters : takers, this::mayReuseSeq, this::outrunsDone);
         Open.Builder open = Open.newBuilder()
                 .setPort(port)
-                .setPartitionEpoch(partitionEpoch)
+                .setPartitionEpoch(terms.partitionEpoch())
+                .setRenumber(terms.renumbers())
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
@@ -142,6 +140,7 @@ final class Session implements Link.Listener {
         if (resumes()) {
             open.setIsPutPort(puts);
         }
+        Seek seek = terms.seek();
         if (seek != null) {
             open.getSeekBuilder().setTo(seek.to()).setWhere(seek.where()).setAcknowledge(true);
         }
@@ -164,6 +163,9 @@ final class Session implements Link.Listener {
                 }
             }
             started = true;
+            if (enrolment != null) {
+                enrolment.watch(() -> loop.execute(flusher));
+            }
             ticker.start();
             link.start();
         });
@@ -379,6 +381,7 @@ final class Session implements Link.Listener {
             cancelWanted = false;
             forgetSent = false;
             checkInDue = true;
+            member = enrolment == null ? null : enrolment.join(partition, state);
             window.flight.urgent = state.getSavesRequests();
             receipts.opened(state);
             reviewReceipts();
@@ -436,6 +439,9 @@ final class Session implements Link.Listener {
         }
         done.saved(response.getDoneSaved());
         receipts.heard(response);
+        if (member != null && response.getSubscribed()) {
+            member.subscribed();
+        }
         reviewReceipts();
         leaveAnswered = leaveSent;
         window.flight.answered(flightBytes, waitedNanos);
@@ -509,6 +515,7 @@ final class Session implements Link.Listener {
                 && putters.heardThrough() >= window.next() - 1
                 && takers.waiting() == 0
                 && watcher == null
+                && (member == null || !member.isAwaited())
                 && !options.expires();
     }
 
@@ -607,8 +614,14 @@ final class Session implements Link.Listener {
             link.leave();
             return Request.newBuilder().setLeave(true).setPing(true).build();
         }
-        boolean sendOperations =
-                !withdrawing && ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());
+        boolean sendOperations = !withdrawing
+                && ticker.ticks() >= backOffUntilTick
+                && window.hasSendable(System.nanoTime())
+                && (member == null || isClosing() || member.mayTake());
+        Subscribe subscribe = member == null || forgetSent || !link.isWritable() ? null : member.next();
+        if (subscribe != null) {
+            return Request.newBuilder().setSubscribe(subscribe).build();
+        }
         boolean forget = !isOpen() && mayForget();
         if (forgetSent
                 || !(sendOperations || checkInDue || cancelWanted || forget || done.isUnsent())

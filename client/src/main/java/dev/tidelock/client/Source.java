@@ -64,10 +64,6 @@ final class Source {
         }
     }
 
-    boolean hasAnswered() {
-        return heardAt >= 0;
-    }
-
     /** How many takes it can start. */
     int room(long now) {
         return session == null || isSilent(now) ? 0 : session.room();

@@ -71,7 +71,7 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public PortWriter writer(String port, SessionOptions options) {
-        return new PortWriter(open(port, options, true, null));
+        return new PortWriter(open(port, options, true, Terms.PLAIN));
     }
 
     public CompletableFuture<PortWriter> writerAsync(String port, SessionOptions options) {
@@ -89,7 +89,7 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public PortReader reader(String port, SessionOptions options) {
-        return new PortReader(open(port, options, false, null));
+        return new PortReader(open(port, options, false, Terms.PLAIN));
     }
 
     public CompletableFuture<PortReader> readerAsync(String port, SessionOptions options) {
@@ -129,8 +129,8 @@ public final class Tidelock implements AutoCloseable {
      * @param unawaited gets the replies to an earlier process of this name, and to calls whose time was up. It runs on the network thread.
      */
     public Caller caller(String ask, String reply, String client, Consumer<Outcome.Completed> unawaited) {
-        PortWriter writer = writer(ask, client);
         SessionOptions options = SessionOptions.named(client);
+        PortWriter writer = new PortWriter(open(ask, options, true, Terms.RENUMBERING));
         try {
             PortReader reader = reader(
                     reply,
@@ -179,7 +179,7 @@ public final class Tidelock implements AutoCloseable {
 
     private <T> List<T> atEachPartition(
             String port, String client, @Nullable Seek seek, Function<Session, CompletableFuture<T>> action) {
-        Partitions opened = open(port, SessionOptions.named(client), false, seek);
+        Partitions opened = open(port, SessionOptions.named(client), false, Terms.seeking(seek));
         try {
             return opened.all.stream()
                     .map(partition -> Futures.await(
@@ -229,9 +229,9 @@ public final class Tidelock implements AutoCloseable {
         return CompletableFuture.allOf(closing).whenCompleteAsync((nothing, error) -> servers.close(), executor());
     }
 
-    private Partitions open(String port, SessionOptions options, boolean puts, @Nullable Seek seek) {
+    private Partitions open(String port, SessionOptions options, boolean puts, Terms terms) {
         Loop.refuseToBlock();
-        Opening opening = startOpening(port, options, puts, seek);
+        Opening opening = startOpening(port, options, puts, terms);
         try {
             return Futures.await(opening.result);
         } catch (TidelockException e) {
@@ -242,7 +242,7 @@ public final class Tidelock implements AutoCloseable {
 
     private <T> CompletableFuture<T> openAsync(
             String port, SessionOptions options, boolean puts, Function<Partitions, T> wrap) {
-        Opening opening = startOpening(port, options, puts, null);
+        Opening opening = startOpening(port, options, puts, Terms.PLAIN);
         BooleanSupplier giveUp = () -> {
             opening.callOff();
             return true;
@@ -250,23 +250,15 @@ public final class Tidelock implements AutoCloseable {
         return CallerFuture.of(opening.result, giveUp, () -> wrap.apply(Futures.awaitUninterruptibly(opening.result)));
     }
 
-    private Opening startOpening(String port, SessionOptions options, boolean puts, @Nullable Seek seek) {
-        Opening.Sessions starter =
-                (address, own, writes, epoch, patient) -> startSession(address, own, writes, epoch, patient, seek);
-        return new Opening(servers, starter, routed, port, options.forOneSession(), puts);
+    private Opening startOpening(String port, SessionOptions options, boolean puts, Terms terms) {
+        return new Opening(servers, this::startSession, routed, port, options.forOneSession(), puts, terms);
     }
 
-    private Session startSession(
-            String port,
-            SessionOptions options,
-            boolean puts,
-            long partitionEpoch,
-            boolean patient,
-            @Nullable Seek seek) {
+    private Session startSession(String port, SessionOptions options, boolean puts, Terms terms) {
         if (closed) {
             throw new TidelockException(TidelockException.Code.CLOSED, "the connection is closed");
         }
-        Session session = new Session(servers, port, options, puts, partitionEpoch, patient, seek, sessions::remove);
+        Session session = new Session(servers, port, options, puts, terms, sessions::remove);
         sessions.add(session);
         session.open(sessions);
         return session;

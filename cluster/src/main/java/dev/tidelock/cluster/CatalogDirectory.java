@@ -3,6 +3,7 @@ package dev.tidelock.cluster;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployments;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
@@ -12,6 +13,7 @@ import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Partitioning;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
@@ -53,6 +55,20 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, ViewKee
                 .flatMap(row -> Stream.ofNullable(port(row.name(), port)))
                 .findFirst()
                 .orElse(null);
+    }
+
+    @Override
+    public List<String> divisions(String name) {
+        Deployments rows = view.get().deployments();
+        Deployment first = rows.firstPartition(name);
+        Partitioning partitioning = first == null ? null : first.layout().partitioning();
+        if (partitioning == null ? !rows.hasPartitionRows(name) : !partitioning.redivided()) {
+            return List.of();
+        }
+        return rows.family(name).stream()
+                .filter(row -> !row.keepsNothing())
+                .map(Deployment::name)
+                .toList();
     }
 
     @Override

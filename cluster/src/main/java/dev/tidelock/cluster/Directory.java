@@ -28,6 +28,11 @@ public interface Directory {
         return null;
     }
 
+    /** If the name has been divided in several ways: the connectors under it that run or keep outcomes. Otherwise none. */
+    default List<String> divisions(String name) {
+        return List.of();
+    }
+
     /** Completes, on any thread, once the port is not between two shards. This server may never hear that. */
     default CompletableFuture<Void> arrival(String connector, String port) {
         return CompletableFuture.completedFuture(null);

@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Hears the answers to one {@link Session}. Answers may come in any order of {@code seq}. */
@@ -23,11 +24,14 @@ public interface Caller {
     /** Comes just before {@link #opened}, if steps rely on the absence of requests at the port. */
     default void savesRequests() {}
 
-    /** Comes just before {@link #opened}, if the port is the only one of its connector that stamps. */
-    default void stampsAlone() {}
+    /** Comes just before {@link #opened}, if the name settled operations here before its connector was divided otherwise. */
+    default void hasEarlierNumbers() {}
 
-    /** Comes just before {@link #opened}, if a name's first take at the port makes it a subscriber. */
-    default void subscribes() {}
+    /** Comes just before {@link #opened}, if a name's first take at the port makes it a subscriber. See {@link Session#subscribe}. */
+    default void subscribes(List<Integer> partitions) {}
+
+    /** Answers {@link Session#subscribe}. */
+    default void subscribed() {}
 
     /**
      * A receipt: each of the client's operations up to that one is saved or settled. One comes just before {@link #opened}, and others

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     {@link #ANY_GENERATION}. It keeps out a late copy of a session's first opening.
  * @param owner what all streams of one library's session show, or 0
  * @param seek with {@code resume}, at a log's port: the generation begins only if the cursor can be set, and together with that
+ * @param renumber with {@code resume}, at a port that stamps: the name's numbers begin anew, at one that the generation picks
  */
 public record Opening(
         Kind kind,
@@ -21,7 +22,8 @@ public record Opening(
         long generation,
         long follows,
         long owner,
-        @Nullable Seek seek) {
+        @Nullable Seek seek,
+        boolean renumber) {
 
     public static final long ANY_GENERATION = 0;
 
@@ -48,6 +50,10 @@ public record Opening(
         public boolean isStream() {
             return this == STREAM || this == REPEATING_STREAM || this == EPHEMERAL_STREAM;
         }
+    }
+
+    public Opening(Kind kind, boolean resume, long generation, long follows, long owner, @Nullable Seek seek) {
+        this(kind, resume, generation, follows, owner, seek, false);
     }
 
     public Opening(Kind kind, boolean resume, long generation, long follows, long owner) {

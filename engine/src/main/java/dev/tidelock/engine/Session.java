@@ -99,6 +99,9 @@ public interface Session {
     /** Says, before the first take, that nobody will come back under this name. No log then keeps items for it. */
     default void markThrowaway() {}
 
+    /** At a log's port, makes the name a subscriber as a take would. The log notes the partitions, and tells them to later sessions. */
+    default void subscribe(List<Integer> partitions) {}
+
     /** The client may send a request at any time, also while a redirect is on its way there. */
     default void beginStream() {}
 

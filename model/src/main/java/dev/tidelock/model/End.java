@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param lossy for a sink: a lossy channel has been folded into it, so it drops an item for which it has no room
  * @param initial for a cell: its first content
  * @param stamps for a put port: it gives its items {@link Stamped}
- * @param stampsAlone no other port of the connector does so
  */
 public record End(
         Kind kind,
@@ -20,16 +19,15 @@ public record End(
         int node,
         boolean lossy,
         @Nullable Value initial,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stamps,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stampsAlone) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stamps) {
     public static final int NO_NODE = -1;
 
     public End(Kind kind, String name, int node, boolean lossy, @Nullable Value initial) {
-        this(kind, name, node, lossy, initial, false, false);
+        this(kind, name, node, lossy, initial, false);
     }
 
     public End at(int otherNode) {
-        return new End(kind, name, otherNode, lossy, initial, stamps, stampsAlone);
+        return new End(kind, name, otherNode, lossy, initial, stamps);
     }
 
     /** Ports and buffers give sources and sinks. */

@@ -13,12 +13,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the dotted path to an item's key; null if that is its writer's name
  * @param epoch never 0. It is new with each count or key, so that a session which began under another can be told.
+ * @param redivided whether ports keep numbers from a time when the name was divided otherwise, or not at all
  * @param exceptions the put ports that are not routed by the key
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record Partitioning(int count, @Nullable String key, long epoch, Map<String, Routing.By> exceptions) {
+public record Partitioning(
+        int count,
+        @Nullable String key,
+        long epoch,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean redivided,
+        Map<String, Routing.By> exceptions) {
     public Partitioning {
         exceptions = exceptions == null ? Map.of() : ImmutableSortedMap.copyOf(exceptions);
+    }
+
+    public Partitioning(int count, @Nullable String key, long epoch, Map<String, Routing.By> exceptions) {
+        this(count, key, epoch, false, exceptions);
     }
 
     public Routing routing(String port) {
@@ -31,8 +41,12 @@ public record Partitioning(int count, @Nullable String key, long epoch, Map<Stri
         return partitioning == null ? 0 : partitioning.epoch;
     }
 
-    public Partitioning inEpoch(long other) {
-        return new Partitioning(count, key, other, exceptions);
+    public Partitioning inEpoch(long other, boolean afterAnother) {
+        return new Partitioning(count, key, other, afterAnother, exceptions);
+    }
+
+    public Partitioning inEpochOf(Partitioning other) {
+        return inEpoch(other.epoch, other.redivided);
     }
 
     /** Whether each key has the same partition in both. */

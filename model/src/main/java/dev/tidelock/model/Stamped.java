@@ -12,11 +12,8 @@ import java.util.Base64;
 /**
  * The items that a {@link Primitive.Stamp} gives: {@code {"client":…,"seq":…,"at":…,"value":…}}, with the put's text as it was sent. Opaque
  * bytes are given in Base64, after {@code "opaque":true}. The time has a fixed width, so an item can be dated again in place.
- * A writer that has resumed also has a {@code "session"} after its {@code seq}, which is its generation in hex.
  */
 public final class Stamped {
-    public static final long NO_SESSION = 0;
-
     /** No client's name has it, since a quotation mark in one is escaped. */
     private static final byte[] BEFORE_TIME = ascii(",\"at\":\"");
 
@@ -28,13 +25,10 @@ public final class Stamped {
     private Stamped() {}
 
     /** A stamped item, which begins with a {@link #head}. */
-    public static Value of(ByteString head, long seq, long session, long epochMillis, Value put) {
+    public static Value of(ByteString head, long seq, long epochMillis, Value put) {
         return item(Bytes.concat(
                 head.toByteArray(),
-                ascii(
-                        session == NO_SESSION
-                                ? Long.toString(seq)
-                                : seq + ",\"session\":\"" + Long.toHexString(session) + '"'),
+                ascii(Long.toString(seq)),
                 BEFORE_TIME,
                 ascii(TimesOfDay.format(epochMillis)),
                 put.opaque() ? BEFORE_BASE64 : BEFORE_JSON,

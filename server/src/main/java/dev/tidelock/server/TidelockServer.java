@@ -18,6 +18,7 @@ import dev.tidelock.server.http.HttpServer;
 import dev.tidelock.server.http.Routes;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
+import dev.tidelock.server.ports.Numberings;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Authenticator;
@@ -149,6 +150,7 @@ public final class TidelockServer implements AutoCloseable {
                             network,
                             authenticator,
                             ports,
+                            new Numberings(forwarder),
                             relief,
                             member.audience(),
                             new Tunnels(network, handler -> member.service("tunnels", handler)),

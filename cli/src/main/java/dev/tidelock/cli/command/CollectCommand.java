@@ -3,6 +3,7 @@ package dev.tidelock.cli.command;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortSession;
+import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
@@ -146,7 +147,7 @@ final class CollectCommand implements Callable<Integer> {
 
     private long nextSeq(Tidelock connection, String at, SessionOptions options) {
         try (PortSession session = open(connection, at, options)) {
-            return session.nextSeqAtOpen();
+            return (session instanceof PortWriter writer ? writer.appending() : session).nextSeqAtOpen();
         }
     }
 

@@ -76,13 +76,25 @@ final class OperationOptions {
     PortWriter streamWriter(Tidelock connection, PortWriter whole, int partition) {
         PortWriter resumed = whole.partition(partition);
         if (seq == null) {
-            return resumed;
+            return resumed.appending();
         }
+        requireReplayable(resumed);
         resumed.close();
         SessionOptions numbered = session().startingAt(Math.max(seq, resumed.doneAtOpen() + 1));
         return connection
                 .writer(whole.port(), whole.isPartitioned() ? numbered.inPartitions(Set.of(partition)) : numbered)
                 .partition(partition);
+    }
+
+    /** A name's numbers stand for other lines once the partitions have changed. */
+    private static void requireReplayable(PortWriter writer) {
+        try {
+            var _ = writer.nextSeqAtOpen();
+        } catch (TidelockException e) {
+            throw e.code() == TidelockException.Code.REPARTITIONED
+                    ? Failure.refused(String.valueOf(e.getMessage()))
+                    : e;
+        }
     }
 
     PortReader reader(Tidelock connection, String port) {

@@ -52,7 +52,6 @@ final class Assembler {
     private final List<Buffer> buffers = new ArrayList<>();
     private final StateNames names;
     private final BitSet stampedNodes;
-    private final boolean hasOneStampedPort;
     private final Map<String, Integer> portShards = new LinkedHashMap<>();
     private final BitSet regionsWithExpressions = new BitSet();
     private final BitSet regionsWithStoredItems = new BitSet();
@@ -64,7 +63,6 @@ final class Assembler {
         this.nodeShards = nodeShards;
         names = new StateNames(wiring);
         stampedNodes = StampedPorts.nodes(wiring.connector);
-        hasOneStampedPort = stampedNodes.cardinality() == 1;
         localNodes = new int[nodeShards.length];
         Arrays.fill(localNodes, NONE);
         wireCounts = new int[wiring.regionCount];
@@ -106,14 +104,7 @@ final class Assembler {
         int node = attach(port.node(), shard, kind.source());
         draft(wiring.region(port.node()), shard)
                 .ends
-                .add(new End(
-                        kind,
-                        port.name(),
-                        node,
-                        false,
-                        null,
-                        stampedNodes.get(port.node()),
-                        hasOneStampedPort && stampedNodes.get(port.node())));
+                .add(new End(kind, port.name(), node, false, null, stampedNodes.get(port.node())));
         portShards.put(port.name(), shard);
     }
 

@@ -17,6 +17,7 @@ import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.store.OrphanedClient;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RecordWriter;
@@ -328,6 +329,14 @@ public final class Stocks {
                 if (ledger.keptItems() > 0 && stored.generations().wasResumed(ledger.lane())) {
                     found.add(new Uncollected(stored.end().name(), ledger.client(), ledger.keptItems()));
                 }
+            }
+        }
+        for (Effect.Orphan orphan : part.orphans()) {
+            if (orphan.kind() == End.Kind.TAKE && orphan.items() > 0) {
+                OrphanedClient.in(orphan, _ -> true).stream()
+                        .filter(client -> client.ledger.keptItems() > 0 && client.wasResumed())
+                        .forEach(client -> found.add(
+                                new Uncollected(orphan.name(), client.ledger.client(), client.ledger.keptItems())));
             }
         }
         return found;

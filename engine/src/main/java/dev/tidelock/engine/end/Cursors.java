@@ -2,6 +2,7 @@ package dev.tidelock.engine.end;
 
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Seek;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,13 @@ public interface Cursors {
 
     /** The part must be running. */
     void set(String client, Seek seek, long offset);
+
+    /** See {@link dev.tidelock.engine.Session#subscribe}. The part must be running. Returns why not, or null. */
+    @Nullable
+    String subscribe(String client, boolean holds, List<Integer> partitions);
+
+    /** Those that it has named in {@link #subscribe}. */
+    List<Integer> partitionsOf(String client);
 
     /** Empty unless the client is a subscriber. */
     OptionalLong offsetOf(String client);

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartReport;
@@ -22,6 +23,7 @@ import dev.tidelock.engine.store.LogStore;
 import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -140,15 +142,11 @@ final class Subscribers implements Dispenser, Cursors {
 
     @Override
     public Supply serve(Taker taker) {
-        Subscriber subscriber = byName.get(taker.client());
-        if (subscriber == null) {
-            String closed = whyClosed();
-            if (closed != null) {
-                return taker.refuse(closed) ? Supply.MORE : Supply.COMING;
-            }
-            subscriber =
-                    subscribe(new Effect.Subscribe(face, taker.client(), items.start(), !taker.isThrowaway(), 0, ""));
+        String closed = byName.containsKey(taker.client()) ? null : admit(taker.client(), !taker.isThrowaway());
+        if (closed != null) {
+            return taker.refuse(closed) ? Supply.MORE : Supply.COMING;
         }
+        Subscriber subscriber = requireNonNull(byName.get(taker.client()));
         subscriber.taker = taker;
         subscriber.servedNanos = part.context.nowNanos;
         reading.addLast(subscriber);
@@ -260,6 +258,15 @@ final class Subscribers implements Dispenser, Cursors {
                 .anyMatch(ahead -> ahead < chunk.count() && -ahead <= (long) NEAR_CHUNKS * chunk.count());
     }
 
+    /** A new name starts at the oldest item. Returns why it cannot, or null. */
+    private @Nullable String admit(String client, boolean holds) {
+        String closed = whyClosed();
+        if (closed == null) {
+            subscribe(new Effect.Subscribe(face, client, items.start(), holds, 0, ""));
+        }
+        return closed;
+    }
+
     private @Nullable String whyClosed() {
         if (byName.size() >= Limits.CLIENTS_PER_PORT) {
             return "the log has " + Limits.CLIENTS_PER_PORT + " subscribers already; forget those that are gone";
@@ -339,6 +346,22 @@ final class Subscribers implements Dispenser, Cursors {
         subscribe(new Effect.Subscribe(face, client, offset, true, sinceMillis, seek.where()))
                 .wake();
         noteCursors.run();
+    }
+
+    @Override
+    public @Nullable String subscribe(String client, boolean holds, List<Integer> partitions) {
+        String closed = byName.containsKey(client) ? null : admit(client, holds);
+        BitSet all = store.partitionsOf(client);
+        partitions.forEach(all::set);
+        if (closed == null && !all.equals(store.partitionsOf(client))) {
+            table.write(new Effect.SubscribedAt(face, client, ByteString.copyFrom(all.toByteArray())));
+        }
+        return closed;
+    }
+
+    @Override
+    public List<Integer> partitionsOf(String client) {
+        return store.partitionsOf(client).stream().boxed().toList();
     }
 
     @Override

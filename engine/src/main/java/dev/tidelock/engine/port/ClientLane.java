@@ -3,7 +3,6 @@ package dev.tidelock.engine.port;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.Lane;
@@ -199,9 +198,7 @@ public final class ClientLane extends Lane {
         }
         if (put.stamped == null) {
             stampHead = stampHead == null ? Stamped.head(ledger.client()) : stampHead;
-            long generation = port.generations.of(this);
-            long session = generation > Opening.FIRST_GENERATION ? generation : Stamped.NO_SESSION;
-            put.stamped = Stamped.of(stampHead, index, session, part.timeOfDay.peek(), requireNonNull(put.value));
+            put.stamped = Stamped.of(stampHead, index, part.timeOfDay.peek(), requireNonNull(put.value));
         }
         return put.stamped;
     }
@@ -578,6 +575,12 @@ public final class ClientLane extends Lane {
         if (port.dispenser != null) {
             port.dispenser.noteUnused(ledger.client());
         }
+        remove();
+    }
+
+    /** The name gives up its lane and its outcomes, and is about to get another. */
+    void discard() {
+        acknowledge(position() - 1);
         remove();
     }
 

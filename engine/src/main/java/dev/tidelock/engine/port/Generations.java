@@ -30,6 +30,8 @@ final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
     private static final int ASSURED_TOMBSTONES = 64;
 
+    private static final int NUMBER_BITS = 49;
+
     private final PortEnd port;
     private final Context context;
     private final StoredGenerations stored;
@@ -140,6 +142,15 @@ final class Generations {
         return false;
     }
 
+    /** Begins the generation in a new lane. Its numbers are as random as the generation, and fit the 15 digits that any JSON reader keeps. */
+    ClientLane renumber(ClientLane old, long generation) {
+        begin(old, generation, 1);
+        long done = Hashing.farmHashFingerprint64().hashLong(generation).asLong() >>> (Long.SIZE - NUMBER_BITS);
+        ClientLane lane = port.replace(old, done);
+        set(lane, generation, 1);
+        return lane;
+    }
+
     long of(ClientLane lane) {
         return stored.of(lane.id);
     }
@@ -155,10 +166,17 @@ final class Generations {
     void replaceAll() {
         for (ClientLane lane : port.lanes()) {
             begin(lane, isEphemeral(lane) ? -(unique() | 1) : unique(), stored.wasResumed(lane.id) ? 1 : 0);
+            if (lane.position() > 1) {
+                noteEarlierNumbers(lane);
+            }
         }
         if (port.store.hasRetiredNames()) {
             port.region.part.write(new Effect.Era(port.store.index(), unique()));
         }
+    }
+
+    private void noteEarlierNumbers(ClientLane lane) {
+        lane.part.write(new Effect.EarlierNumbers(port.store.index(), lane.id));
     }
 
     /** The lane is about to go. */
@@ -170,7 +188,7 @@ final class Generations {
 
     private void keep(String client, long generation) {
         if (Retirement.isOn(port.region.part)) {
-            port.retirement().archive.add(client, 0, generation, 0);
+            port.retirement().archive.add(client, 0, generation, 0, false);
         } else {
             bury(key(client, ANY_GENERATION), generation);
         }
@@ -178,12 +196,22 @@ final class Generations {
 
     /** The lane is about to go, and may come back. */
     void retire(ClientLane lane) {
-        port.retirement().archive.add(lane.ledger.client(), lane.ledger.done(), of(lane), stored.pins(lane.id));
+        port.retirement()
+                .archive
+                .add(
+                        lane.ledger.client(),
+                        lane.ledger.done(),
+                        of(lane),
+                        stored.pins(lane.id),
+                        stored.hasEarlierNumbers(lane.id));
     }
 
     /** The lane has just been made from the row. */
     void revive(ClientLane lane, Effect.Retire row) {
         set(lane, row.generation(), row.pins());
+        if (row.earlierNumbers()) {
+            noteEarlierNumbers(lane);
+        }
         if (row.done() == 0 && isPristine(row.generation())) {
             // Such a lane can go without leaving a row, and this one must not count again then.
             keep(row.name(), FIRST_GENERATION);

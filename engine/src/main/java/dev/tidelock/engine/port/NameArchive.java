@@ -59,8 +59,8 @@ final class NameArchive {
         part.account.countTombstones(stored.loose().size());
     }
 
-    void add(String name, long done, long generation, long pins) {
-        part.write(new Effect.Retire(end, name, done, generation, pins, stored.era()));
+    void add(String name, long done, long generation, long pins, boolean earlierNumbers) {
+        part.write(new Effect.Retire(end, name, done, generation, pins, stored.era(), earlierNumbers));
         part.account.countTombstones(1);
         review();
     }

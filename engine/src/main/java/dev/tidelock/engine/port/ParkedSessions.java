@@ -192,6 +192,11 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void subscribe(List<Integer> partitions) {
+            call(Long.BYTES * partitions.size(), session -> session.subscribe(partitions));
+        }
+
+        @Override
         public void authorize(Bearer bearer) {
             call(0, session -> session.authorize(bearer));
         }

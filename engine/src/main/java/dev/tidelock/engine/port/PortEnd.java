@@ -7,6 +7,7 @@ import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.StorageLimit;
+import dev.tidelock.engine.end.Cursors;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
@@ -128,6 +129,12 @@ public final class PortEnd extends OwnEnd {
             lane.forgetIfBlank();
         }
         return lane != null;
+    }
+
+    /** Null unless the port is a log's. */
+    @Nullable
+    Cursors cursors() {
+        return dispenser == null ? null : dispenser.cursors();
     }
 
     Operation operation() {
@@ -253,6 +260,16 @@ public final class PortEnd extends OwnEnd {
         if (whyClosedToNewClients() != null) {
             return null;
         }
+        return newLane(client, done);
+    }
+
+    /** The name's numbers go on after {@code done}, in a lane that takes the place of this one. */
+    ClientLane replace(ClientLane old, long done) {
+        old.discard();
+        return newLane(old.ledger.client(), done);
+    }
+
+    private ClientLane newLane(String client, long done) {
         int id = nextLane % MOST_LANES;
         while (lanes.containsKey(id)) {
             id = (id + 1) % MOST_LANES;
@@ -260,7 +277,7 @@ public final class PortEnd extends OwnEnd {
         nextLane = id + 1;
         region.part.write(new Effect.AddClient(store.index(), id, client, done));
         add(store.ledger(id));
-        return lanes.get(id);
+        return requireNonNull(lanes.get(id));
     }
 
     @Nullable

@@ -8,6 +8,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.end.Cursors;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class PortSession implements Session {
     /** Longer timeouts are cut to this, which keeps deadlines clear of overflow. */
     private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
+
+    private static final String RESUMED_ELSEWHERE = "the client has resumed on another connection";
 
     private static final long UNDATED = Long.MIN_VALUE;
 
@@ -137,7 +140,9 @@ public final class PortSession implements Session {
             fail(Problem.TOO_MANY, requireNonNull(port.whyClosedToNewClients()));
             return;
         }
-        if (opening.seek() == null) {
+        if (opening.renumber() && port.definition.stamps() && opening.generation() != current) {
+            renumber(opened, opening);
+        } else if (opening.seek() == null) {
             enter(opened, current, opening);
         } else {
             lane = opened;
@@ -147,12 +152,23 @@ public final class PortSession implements Session {
         }
     }
 
+    /** The generation and the numbers begin in one record, so a repeat of the opening finds both or neither. */
+    private void renumber(ClientLane old, Opening opening) {
+        old.endSessions(Problem.SUPERSEDED, RESUMED_ELSEWHERE);
+        old.withdrawDetached();
+        if (old.isInDoubt()) {
+            fail(Problem.HALTED, "the name's last requests are not decided yet");
+        } else {
+            enter(old.port.generations.renumber(old, opening.generation()), opening.generation(), opening);
+        }
+    }
+
     /** The opening has been admitted, and the name is in that generation. */
     void enter(ClientLane opened, long current, Opening opening) {
         PortEnd port = opened.port;
         port.awaited.noteOpening(opened);
         if (port.generations.enter(opened, current, opening)) {
-            opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
+            opened.endSessions(Problem.SUPERSEDED, RESUMED_ELSEWHERE);
             opened.withdrawDetached();
             port.awaited.end(opened);
             opened.place.giveUp();
@@ -389,6 +405,23 @@ public final class PortSession implements Session {
     @Override
     public void markThrowaway() {
         throwaway = true;
+    }
+
+    @Override
+    public void subscribe(List<Integer> partitions) {
+        ClientLane open = lane;
+        Cursors cursors = open == null ? null : open.port.cursors();
+        if (open == null || cursors == null) {
+            return;
+        }
+        open.whenErasable(() -> {
+            String refusal = lane == null ? null : cursors.subscribe(open.ledger.client(), !throwaway, partitions);
+            if (refusal != null) {
+                fail(Problem.TOO_MANY, refusal);
+            } else if (lane != null) {
+                tell(Caller::subscribed);
+            }
+        });
     }
 
     boolean isThrowaway() {
@@ -687,17 +720,20 @@ public final class PortSession implements Session {
             long generation = port.generations.of(lane);
             boolean saves = port.canBeReason();
             long savedThrough = lane.savedThrough();
+            boolean earlier = port.store.generations().hasEarlierNumbers(lane.id);
+            Cursors cursors = port.cursors();
+            List<Integer> subscribedAt = cursors == null ? null : cursors.partitionsOf(lane.ledger.client());
             tell(listener -> {
                 announced = true;
                 listener.joined(generation);
                 if (saves) {
                     listener.savesRequests();
                 }
-                if (port.definition.stampsAlone()) {
-                    listener.stampsAlone();
+                if (earlier) {
+                    listener.hasEarlierNumbers();
                 }
-                if (port.dispenser != null && port.dispenser.cursors() != null) {
-                    listener.subscribes();
+                if (subscribedAt != null) {
+                    listener.subscribes(subscribedAt);
                 }
                 listener.savedThrough(savedThrough);
                 listener.opened(port.operation(), nextSeq, done);

@@ -5,8 +5,8 @@ import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.store.OrphanedClient;
 import dev.tidelock.engine.store.PartStore;
-import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RetiredNames;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.End;
@@ -31,12 +31,10 @@ record Remains(Operation operation, long generation, Ledger ledger) {
             }
         }
         for (Effect.Orphan orphan : part.orphans()) {
-            Reader reader = new Reader(client);
             if (orphan.kind() == kind && orphan.name().equals(port)) {
-                RecordReader.readInto(0, orphan.state(), reader);
-            }
-            if (reader.ledger != null) {
-                return new Remains(operation, reader.generation, reader.ledger);
+                for (OrphanedClient kept : OrphanedClient.in(orphan, client::equals)) {
+                    return new Remains(operation, kept.generation(), kept.ledger);
+                }
             }
         }
         return null;
@@ -124,31 +122,5 @@ record Remains(Operation operation, long generation, Ledger ledger) {
     /** Whether the stream is of a session that another has replaced, and so must not get that one's items. */
     boolean supersedes(Opening opening) {
         return opening.kind().isStream() && !Generations.continues(opening, generation);
-    }
-
-    /** Picks one client's effects from those that describe a port. */
-    private static final class Reader implements Consumer<Effect> {
-        private final String client;
-        private @Nullable Ledger ledger;
-        private long generation = Opening.FIRST_GENERATION;
-
-        Reader(String client) {
-            this.client = client;
-        }
-
-        @Override
-        public void accept(Effect effect) {
-            if (ledger == null) {
-                ledger = effect instanceof Effect.AddClient add && add.name().equals(client) ? new Ledger(add) : null;
-                return;
-            }
-            switch (effect) {
-                case Effect.Use use when use.lane() == ledger.lane() -> ledger.settle(use);
-                case Effect.TakeSealed take when take.lane() == ledger.lane() -> ledger.settle(take);
-                case Effect.AppendOutcomes run when run.lane() == ledger.lane() -> ledger.settle(run);
-                case Effect.Generation known when known.lane() == ledger.lane() -> generation = known.generation();
-                default -> {}
-            }
-        }
     }
 }

@@ -146,13 +146,18 @@ final class Repeats implements Caller {
     }
 
     @Override
-    public void stampsAlone() {
-        pass(Caller::stampsAlone);
+    public void hasEarlierNumbers() {
+        pass(Caller::hasEarlierNumbers);
     }
 
     @Override
-    public void subscribes() {
-        pass(Caller::subscribes);
+    public void subscribes(List<Integer> partitions) {
+        pass(listener -> listener.subscribes(partitions));
+    }
+
+    @Override
+    public void subscribed() {
+        pass(Caller::subscribed);
     }
 
     @Override

@@ -32,7 +32,7 @@ final class Seeking {
     /** The session has joined the lane as an onlooker, so it ends with the name, the port or its generation. */
     static void begin(PortSession session, ClientLane lane, Opening opening) {
         session.seeks = opening;
-        Cursors cursors = lane.port.dispenser == null ? null : lane.port.dispenser.cursors();
+        Cursors cursors = lane.port.cursors();
         if (cursors == null) {
             session.fail(
                     Problem.WRONG_DIRECTION, "the port " + lane.port.definition.name() + " is not the output of a log");

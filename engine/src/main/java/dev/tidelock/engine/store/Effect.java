@@ -98,6 +98,9 @@ public sealed interface Effect {
     /** The client has asked to be erased once it is gone. */
     record Ephemeral(int end, int lane) implements Effect {}
 
+    /** The client settled operations here before its connector got another count of partitions, or another key. */
+    record EarlierNumbers(int end, int lane) implements Effect {}
+
     /** An ephemeral writer was erased with that next seq. {@code key} is a hash, and only the latest keys are kept. */
     record Expiry(int end, long key, long nextSeq) implements Effect {}
 
@@ -133,8 +136,10 @@ public sealed interface Effect {
      * Adds a loose row to a port's {@link RetiredNames}: all that is left of a name without a ledger. Only from level 3 on.
      *
      * @param era the port's {@link Era} when the row was written; 0 before its first
+     * @param earlierNumbers see {@link EarlierNumbers}
      */
-    record Retire(int end, String name, long done, long generation, long pins, long era) implements Effect {}
+    record Retire(int end, String name, long done, long generation, long pins, long era, boolean earlierNumbers)
+            implements Effect {}
 
     /** Ends the generations in all of a port's rows so far. Each of those names is in this generation from now on. */
     record Era(int end, long generation) implements Effect {}
@@ -403,6 +408,9 @@ public sealed interface Effect {
             return new Subscribe(face, client, next, holds, sinceMillis, where);
         }
     }
+
+    /** The subscriber has said that it is one at these partitions, which are the bits of a {@link java.util.BitSet}. */
+    record SubscribedAt(int end, String client, ByteString partitions) implements OnLog {}
 
     /** Moves a subscriber's cursor forward. */
     record Advance(int end, String client, long offset) implements OnLog {}

@@ -100,6 +100,9 @@ public final class Format {
     static final int NAMES_RUN = 165;
     static final int DROP_NAMES = 166;
     static final int ERA = 140;
+    static final int EARLIER_NUMBERS = 192;
+    static final int RETIRE_WITH_EARLIER_NUMBERS = 193;
+    static final int SUBSCRIBED_AT = 194;
     static final int TIME_OF_DAY = 124;
     static final int OPEN_QUEUE = 125;
     static final int ENQUEUE = 126;

@@ -2,8 +2,10 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Value;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,7 +25,10 @@ public final class LogStore {
     /** Its latest verdicts and its last failure. */
     private static final int FILTER_BYTES = 1024;
 
+    private static final int PARTITIONS_BYTES = 256;
+
     private final Map<String, Effect.Subscribe> cursors = new LinkedHashMap<>();
+    private final Map<String, ByteString> partitions = new LinkedHashMap<>(0);
     private final Items items;
     private final LongSupplier timeOfDay;
     private long droppedMillis = NEVER;
@@ -42,6 +47,11 @@ public final class LogStore {
 
     public Effect.Subscribe cursor(String client) {
         return requireNonNull(cursors.get(client));
+    }
+
+    /** See {@link Effect.SubscribedAt}. */
+    public BitSet partitionsOf(String client) {
+        return BitSet.valueOf(partitions.getOrDefault(client, ByteString.EMPTY).toByteArray());
     }
 
     /** See {@link Effect.LogTimes}. */
@@ -69,7 +79,12 @@ public final class LogStore {
             case Effect.Subscribe cursor -> heapBytes += weight(cursor) - weight(cursors.put(cursor.client(), cursor));
             case Effect.Advance(int face, String client, long offset) ->
                 cursors.put(client, cursor(client).at(face, offset));
-            case Effect.Unsubscribe gone -> heapBytes -= weight(cursors.remove(gone.client()));
+            case Effect.SubscribedAt known ->
+                heapBytes += partitions.put(known.client(), known.partitions()) == null ? PARTITIONS_BYTES : 0;
+            case Effect.Unsubscribe gone -> {
+                heapBytes -= weight(cursors.remove(gone.client()));
+                heapBytes -= partitions.remove(gone.client()) == null ? 0 : PARTITIONS_BYTES;
+            }
             case Effect.LogTimes times -> {
                 droppedMillis = times.droppedMillis();
                 newestMillis = times.newestMillis();
@@ -80,6 +95,7 @@ public final class LogStore {
     void describe(int face, Consumer<Effect> out) {
         out.accept(new Effect.LogTimes(face, droppedMillis, newestMillis));
         cursors().forEach(cursor -> out.accept(cursor.at(face, cursor.offset())));
+        partitions.forEach((client, bits) -> out.accept(new Effect.SubscribedAt(face, client, bits)));
     }
 
     private static long weight(Effect.@Nullable Subscribe cursor) {

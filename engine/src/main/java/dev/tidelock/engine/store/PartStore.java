@@ -341,6 +341,8 @@ public final class PartStore {
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
             case Effect.Generation next -> ends.get(next.end()).generations().set(next);
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
+            case Effect.EarlierNumbers name ->
+                ends.get(name.end()).generations().add(name);
             case Effect.Ephemeral name -> ends.get(name.end()).generations().add(name);
             case Effect.Expiry expiry -> ends.get(expiry.end()).generations().add(expiry);
             case Effect.KeepExpiries keep -> ends.get(keep.end()).generations().keepExpiries(keep.count());

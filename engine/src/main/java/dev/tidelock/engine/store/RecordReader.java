@@ -119,6 +119,8 @@ public final class RecordReader {
             case Format.TAKE_SEALED -> take(chunk());
             case Format.SUBSCRIBE ->
                 new Effect.Subscribe(end(), in.readString(), number(), small() != 0, number(), in.readString());
+            case Format.SUBSCRIBED_AT ->
+                new Effect.SubscribedAt(end(), in.readString(), ByteString.copyFrom(in.readByteArray()));
             case Format.ADVANCE -> new Effect.Advance(end(), in.readString(), number());
             case Format.UNSUBSCRIBE -> new Effect.Unsubscribe(end(), in.readString());
             case Format.LOG_TIMES -> new Effect.LogTimes(end(), number(), number());
@@ -199,7 +201,9 @@ public final class RecordReader {
             case Format.PARKED -> new Effect.Parked(end(), (int) number(), number(), Spelling.OWN_TAG);
             case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), false, in.readBytes());
             case Format.EXACT_NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), true, in.readBytes());
-            case Format.RETIRE -> new Effect.Retire(end(), in.readString(), number(), number(), number(), number());
+            case Format.RETIRE, Format.RETIRE_WITH_EARLIER_NUMBERS ->
+                new Effect.Retire(end(), in.readString(), number(), number(), number(), number(), tag != Format.RETIRE);
+            case Format.EARLIER_NUMBERS -> new Effect.EarlierNumbers(end(), small());
             case Format.ERA -> new Effect.Era(end(), number());
             case Format.NAMES_RUN -> new Effect.NamesRun(end(), number(), chunk(), value());
             case Format.DROP_NAMES -> new Effect.DropNames(end(), number(), small());

@@ -113,6 +113,11 @@ public final class RecordWriter {
                 run(run);
             }
             case Effect.TakeSealed take -> take(take);
+            case Effect.SubscribedAt known -> {
+                numbers(Format.SUBSCRIBED_AT, known.end());
+                out.writeStringNoTag(known.client());
+                out.writeBytesNoTag(known.partitions());
+            }
             case Effect.Subscribe cursor -> {
                 numbers(Format.SUBSCRIBE, cursor.end());
                 out.writeStringNoTag(cursor.client());
@@ -302,10 +307,11 @@ public final class RecordWriter {
                 bytes.writeBytes(page.bits());
             }
             case Effect.Retire row -> {
-                numbers(Format.RETIRE, row.end());
+                numbers(row.earlierNumbers() ? Format.RETIRE_WITH_EARLIER_NUMBERS : Format.RETIRE, row.end());
                 out.writeStringNoTag(row.name());
                 numbers(row.done(), row.generation(), row.pins(), row.era());
             }
+            case Effect.EarlierNumbers name -> numbers(Format.EARLIER_NUMBERS, name.end(), name.lane());
             case Effect.Era era -> numbers(Format.ERA, era.end(), era.generation());
             case Effect.NamesRun run -> {
                 numbers(Format.NAMES_RUN, run.end(), run.node());

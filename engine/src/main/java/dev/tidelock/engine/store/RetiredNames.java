@@ -109,7 +109,7 @@ public final class RetiredNames {
             return row;
         }
         boolean resumed = StoredGenerations.isOfResume(row.generation(), row.pins());
-        return new Effect.Retire(row.end(), row.name(), row.done(), era, resumed ? 1 : 0, era);
+        return new Effect.Retire(row.end(), row.name(), row.done(), era, resumed ? 1 : 0, era, row.done() > 0);
     }
 
     public List<Effect.Retire> loose() {

@@ -26,6 +26,7 @@ public final class StoredGenerations {
     private final SequencedMap<Long, Effect.Tombstone> tombstones = new LinkedHashMap<>(0);
     private final Map<Integer, Effect.Ephemeral> ephemeral = new LinkedHashMap<>(0);
     private final SequencedMap<Long, Effect.Expiry> expiries = new LinkedHashMap<>(0);
+    private final Map<Integer, Effect.EarlierNumbers> earlierNumbers = new LinkedHashMap<>(0);
     private final StoredNotes notes = new StoredNotes();
     private final FormerNames former = new FormerNames();
 
@@ -54,6 +55,10 @@ public final class StoredGenerations {
 
     public boolean isEphemeral(int lane) {
         return !ephemeral.isEmpty() && ephemeral.containsKey(lane);
+    }
+
+    public boolean hasEarlierNumbers(int lane) {
+        return earlierNumbers.containsKey(lane);
     }
 
     public Effect.@Nullable Expiry expiry(long key) {
@@ -92,11 +97,16 @@ public final class StoredGenerations {
     void forget(int lane) {
         byLane.remove(lane);
         ephemeral.remove(lane);
+        earlierNumbers.remove(lane);
         notes.forget(lane);
     }
 
     void add(Effect.Ephemeral name) {
         ephemeral.put(name.lane(), name);
+    }
+
+    void add(Effect.EarlierNumbers name) {
+        earlierNumbers.put(name.lane(), name);
     }
 
     void add(Effect.Expiry expiry) {
@@ -138,6 +148,7 @@ public final class StoredGenerations {
         byLane.values().forEach(out);
         tombstones.values().forEach(out);
         ephemeral.values().forEach(out);
+        earlierNumbers.values().forEach(out);
         expiries.values().forEach(out);
         notes.describe(out);
     }

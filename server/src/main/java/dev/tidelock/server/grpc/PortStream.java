@@ -1,5 +1,6 @@
 package dev.tidelock.server.grpc;
 
+import dev.tidelock.client.proto.Numbering;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
@@ -13,6 +14,7 @@ import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Batch;
+import dev.tidelock.server.ports.Numberings;
 import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
@@ -28,6 +30,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class PortStream extends ServerCall.Listener<Request> {
     private final ServerCall<Request, PortResponse> call;
     private final Ports ports;
+    private final Numberings numberings;
     private final Relief relief;
     private final Metrics metrics;
     private final RoundTrips roundTrips;
@@ -57,6 +61,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable ReaderRelief readerRelief;
     private @Nullable FeedSession feed;
     private @Nullable Relay relay;
+    private Numbering numbering = Numbering.PRESENT;
     private boolean reconnects;
     private boolean checkedIn;
     private boolean ending;
@@ -67,6 +72,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     PortStream(
             ServerCall<Request, PortResponse> call,
             Ports ports,
+            Numberings numberings,
             Relief relief,
             Metrics metrics,
             WaitingPuts waitingPuts,
@@ -81,6 +87,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         this.streamTransport = streamTransport;
         this.tunnels = tunnels;
         this.ports = ports;
+        this.numberings = numberings;
         this.relief = relief;
         this.metrics = metrics;
         thread = network.current();
@@ -168,7 +175,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         noteMissed(request.getOpen().getLostLeader());
         var first = new Batch(request, admitted);
         backpressure.startHeartbeat();
-        var _ = ports.locate(admitted)
+        var _ = locate(admitted)
                 .whenCompleteAsync(
                         (route, thrown) -> {
                             backpressure.stopHeartbeat();
@@ -179,6 +186,22 @@ final class PortStream extends ServerCall.Listener<Request> {
                                                 route.shard(), request.getOpen().getLostLeader())
                                         .thenRunAsync(() -> attach(admitted, route, first), thread);
                             }
+                        },
+                        thread);
+    }
+
+    /** The writer's numbering is judged by a view that is at least as new as the route or the directions. */
+    private CompletableFuture<Route> locate(PortClient admitted) {
+        CompletableFuture<Route> route = ports.locate(admitted);
+        if (!Numberings.isOwedTo(admitted.open())) {
+            return route;
+        }
+        return route.handle((_, _) -> admitted)
+                .thenComposeAsync(writer -> numberings.of(writer, thread), thread)
+                .thenComposeAsync(
+                        verdict -> {
+                            numbering = verdict;
+                            return route;
                         },
                         thread);
     }
@@ -277,7 +300,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (ending) {
             return;
         }
-        writer.add(response);
+        writer.add(numbering == Numbering.PRESENT ? response : Numberings.tell(response, numbering));
         backpressure.answered(response);
         if (response.rest().hasRedirect()) {
             metrics.redirected();

@@ -21,6 +21,7 @@ import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.ports.Forwarder;
+import dev.tidelock.server.ports.Numberings;
 import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.GrantWatch;
@@ -56,7 +57,7 @@ final class PortRoutes {
             "done",
             new Method(Call::done, "done"),
             "resume",
-            new Method(Call::resume, "after", "peek"),
+            new Method(Call::resume, "after", "peek", "replays"),
             "seek",
             new Method(Call::seek, "to", "where", "acknowledge"),
             "forget",
@@ -181,7 +182,20 @@ final class PortRoutes {
         }
 
         CompletableFuture<Reply> resume() {
-            return resume(name());
+            if (!body.flag("replays")) {
+                return resume(name());
+            }
+            PortClient writer = PortClient.admit(name().build(), pass.grants());
+            return Cancellable.compose(
+                    resume(name()),
+                    reply -> new Numberings(forwarder)
+                            .of(writer, asker.thread())
+                            .thenApplyAsync(
+                                    verdict -> {
+                                        Numberings.require(verdict, writer.client());
+                                        return reply;
+                                    },
+                                    asker.thread()));
         }
 
         private CompletableFuture<Reply> resume(Open.Builder open) {

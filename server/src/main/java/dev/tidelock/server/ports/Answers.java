@@ -1,6 +1,7 @@
 package dev.tidelock.server.ports;
 
 import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Numbering;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Response;
@@ -13,6 +14,7 @@ import dev.tidelock.model.Value;
 import dev.tidelock.net.environment.Time;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -60,8 +62,8 @@ final class Answers implements Caller {
     private long doneAwaited;
     private long generation;
     private boolean savesRequests;
-    private boolean stampsAlone;
-    private boolean subscribes;
+    private Numbering numbering = Numbering.PRESENT;
+    private @Nullable List<Integer> subscribedAt;
     private boolean opened;
     private long savedAtOpening;
     private long generationToFollow;
@@ -126,13 +128,18 @@ final class Answers implements Caller {
     }
 
     @Override
-    public void stampsAlone() {
-        stampsAlone = true;
+    public void hasEarlierNumbers() {
+        numbering = Numbering.EARLIER;
     }
 
     @Override
-    public void subscribes() {
-        subscribes = true;
+    public void subscribes(List<Integer> partitions) {
+        subscribedAt = partitions;
+    }
+
+    @Override
+    public void subscribed() {
+        urgentResponse(0).setSubscribed(true);
     }
 
     @Override
@@ -169,8 +176,9 @@ final class Answers implements Caller {
                         .setNextSeq(nextSeq)
                         .setDone(done)
                         .setSavesRequests(savesRequests)
-                        .setStampsAlone(stampsAlone)
-                        .setSubscribes(subscribes)
+                        .setNumbering(numbering)
+                        .setSubscribes(subscribedAt != null)
+                        .addAllSubscribedAt(subscribedAt == null ? List.of() : subscribedAt)
                         .setSavedThrough(Math.max(savedAtOpening, nextSeq - 1))
                         .setGeneration(generation));
         if (soughtOffset >= 0) {

@@ -12,6 +12,7 @@ import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Session;
 import dev.tidelock.keys.JsonScanner;
+import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
@@ -70,6 +71,11 @@ public final class Batch {
     public static int check(Request request, PortClient client) {
         client.requireRightsFor(request);
         requireSeq("done", request.getDone(), 0);
+        if (request.hasSubscribe()
+                && request.getSubscribe().getPartitionsList().stream()
+                        .anyMatch(index -> index < 0 || index >= Routing.MAX_PARTITIONS)) {
+            throw Failure.BAD_REQUEST.because("partitions count from 0 to " + (Routing.MAX_PARTITIONS - 1));
+        }
         long puts = 0;
         long takes = 0;
         for (Puts run : request.getPutsList()) {
@@ -177,6 +183,7 @@ public final class Batch {
                 && !request.getCancel()
                 && !request.getForget()
                 && !request.hasRecall()
+                && !request.hasSubscribe()
                 && !request.getLeave();
     }
 
@@ -209,6 +216,9 @@ public final class Batch {
         }
         if (request.getLeave()) {
             session.leave();
+        }
+        if (request.hasSubscribe()) {
+            session.subscribe(request.getSubscribe().getPartitionsList());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidelock.server.ports;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Server;
@@ -101,6 +102,10 @@ public final class Forwarder {
         return request.toBuilder()
                 .setOpen(request.getOpen().toBuilder().setIsPutPort(request.getPutsCount() > 0))
                 .build();
+    }
+
+    Directory directory() {
+        return ports.directory();
     }
 
     boolean isLive() {

@@ -34,6 +34,9 @@ final class Handshake {
         if (open.getResume() && (open.getGeneration() < 0 || open.getGeneration() == FIRST_GENERATION)) {
             throw Failure.BAD_REQUEST.because("a new generation must be from 2 to " + Long.MAX_VALUE);
         }
+        if (open.getRenumber() && open.getResume() && open.getGeneration() == ANY_GENERATION) {
+            throw Failure.BAD_REQUEST.because("`renumber` needs a `generation`");
+        }
         if (open.getWithdraw()
                 && (open.getResume() || open.getSession() == 0 || open.getGeneration() == ANY_GENERATION)) {
             throw Failure.BAD_REQUEST.because("`withdraw` needs `session` and `generation`, and no `resume`");
@@ -67,6 +70,13 @@ final class Handshake {
         if (follows == ANY_GENERATION && (kind.isStream() || open.getResume())) {
             follows = FIRST_GENERATION;
         }
-        return new Opening(kind, open.getResume(), open.getGeneration(), follows, open.getSession(), Seeks.of(open));
+        return new Opening(
+                kind,
+                open.getResume(),
+                open.getGeneration(),
+                follows,
+                open.getSession(),
+                Seeks.of(open),
+                open.getResume() && open.getRenumber());
     }
 }

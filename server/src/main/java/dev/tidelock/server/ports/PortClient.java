@@ -106,7 +106,7 @@ public record PortClient(
         if (request.getPutsCount() > 0) {
             require(Operation.PUT);
         }
-        if (request.getTakesCount() > 0) {
+        if (request.getTakesCount() > 0 || request.hasSubscribe()) {
             require(Operation.TAKE);
         }
     }

@@ -256,6 +256,10 @@ public final class Ports {
         return member.self();
     }
 
+    Directory directory() {
+        return directory;
+    }
+
     int level() {
         return directory.level();
     }

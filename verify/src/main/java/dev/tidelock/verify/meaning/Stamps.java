@@ -6,7 +6,7 @@ import dev.tidelock.model.Value;
 import java.util.Arrays;
 import java.util.Base64;
 
-/** What a {@code stamp} gives. A history has neither the time of day nor the writer's session, so a checker has to learn those. */
+/** What a {@code stamp} gives. A history lacks the time of day, so a checker has to learn that. */
 public final class Stamps {
     /** For a step whose time nobody has seen. */
     public static final String SOME_TIME = "2000-01-01T00:00:00.000Z";
@@ -14,18 +14,11 @@ public final class Stamps {
     private Stamps() {}
 
     public static Value of(String client, long seq, String at, Value put) {
-        return of(client, seq, "", at, put);
-    }
-
-    /** The session is empty for a writer that has not resumed. */
-    public static Value of(String client, long seq, String session, String at, Value put) {
-        String ofSession =
-                session.isEmpty() ? "" : ",\"session\":" + Json.write(session).toStringUtf8();
         String value = put.opaque()
                 ? "\"opaque\":true,\"value\":\"" + Base64.getEncoder().encodeToString(put.array()) + '"'
                 : "\"value\":" + put;
-        return Value.json("{\"client\":%s,\"seq\":%d%s,\"at\":\"%s\",%s}"
-                .formatted(Json.write(client).toStringUtf8(), seq, ofSession, at, value));
+        return Value.json("{\"client\":%s,\"seq\":%d,\"at\":\"%s\",%s}"
+                .formatted(Json.write(client).toStringUtf8(), seq, at, value));
     }
 
     /** Whether the items of that port go to a stamp. Then they go nowhere else. */

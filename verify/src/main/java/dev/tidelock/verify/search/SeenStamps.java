@@ -13,19 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** The times of day and sessions that a history's takes show, by the put that was stamped. Others are made up. */
+/** The times of day that a history's takes show, by the put that was stamped. Others are made up. */
 final class SeenStamps {
-    /** An expression that names such a field, or that goes through an item's fields, may depend on one or show it elsewhere. */
+    /** An expression that names that field, or that goes through an item's fields, may depend on it or show it elsewhere. */
     private static final Pattern READS_TIME =
-            Pattern.compile("\\b(at|session)\\b|\\.(map|filter|all|exists\\w*|transform\\w+)\\(");
+            Pattern.compile("\\bat\\b|\\.(map|filter|all|exists\\w*|transform\\w+)\\(");
 
     private record Put(String client, long seq) {}
 
-    private record Seen(String session, String at) {}
-
-    private static final Seen UNSEEN = new Seen("", Stamps.SOME_TIME);
-
-    private final Map<Put, Map<Long, Seen>> byValue = new HashMap<>();
+    private final Map<Put, Map<Long, String>> byValue = new HashMap<>();
     private final Map<Op, Map<Item, Item>> given = new HashMap<>();
     private final Items items;
     private boolean areAllPlaced = true;
@@ -63,9 +59,9 @@ final class SeenStamps {
     Item of(Op put, Item item) {
         return given.computeIfAbsent(put, _ -> new HashMap<>(2)).computeIfAbsent(item, _ -> {
             Value undated = Stamps.of(put.client.name, put.seq, Stamps.SOME_TIME, item.value());
-            Seen seen = byValue.getOrDefault(new Put(put.client.name, put.seq), Map.of())
-                    .getOrDefault(meaningOfValue(Values.exactTree(undated)), UNSEEN);
-            return items.of(Stamps.of(put.client.name, put.seq, seen.session, seen.at, item.value()));
+            String at = byValue.getOrDefault(new Put(put.client.name, put.seq), Map.of())
+                    .getOrDefault(meaningOfValue(Values.exactTree(undated)), Stamps.SOME_TIME);
+            return items.of(Stamps.of(put.client.name, put.seq, at, item.value()));
         });
     }
 
@@ -76,14 +72,13 @@ final class SeenStamps {
     private void learn(JsonNode tree) {
         String at = tree.path("at").asText();
         if (tree.has("client") && tree.has("seq") && tree.has("value") && isTime(at)) {
-            Seen seen = new Seen(tree.path("session").asText(), at);
-            Seen earlier = byValue.computeIfAbsent(
+            String earlier = byValue.computeIfAbsent(
                             new Put(
                                     tree.path("client").asText(),
                                     tree.path("seq").asLong()),
                             _ -> new HashMap<>(2))
-                    .putIfAbsent(meaningOfValue(tree), seen);
-            areAllPlaced &= earlier == null || earlier.equals(seen);
+                    .putIfAbsent(meaningOfValue(tree), at);
+            areAllPlaced &= earlier == null || earlier.equals(at);
         }
         tree.forEach(this::learn);
     }

@@ -137,13 +137,13 @@ public final class PartitionDeploys {
                             ClusterException.Kind.NOT_FOUND,
                             "there is no partition " + request.name() + "; deploy " + whole + " with --partitions");
                 }
-                return divide(latest.count(), latest.key(), independent).inEpoch(latest.epoch());
+                return divide(latest.count(), latest.key(), independent).inEpochOf(latest);
             }
             if (asked == null) {
                 return null;
             }
             Partitioning divided = divide(requireNonNull(asked.count()), asked.key(), independent);
-            return divided.dividesLike(latest) ? divided.inEpoch(Partitioning.epochOf(latest)) : divided;
+            return latest != null && divided.dividesLike(latest) ? divided.inEpochOf(latest) : divided;
         }
 
         private Partitioning divide(int count, @Nullable String key, boolean independent) {
@@ -189,6 +189,7 @@ public final class PartitionDeploys {
             }
             List<Deploy.Reply> changes = outdated.isEmpty() ? List.of() : change(outdated);
             if (!missing.isEmpty()) {
+                requireNothingStranded();
                 add(missing);
             }
             return Optional.of(reply(true, true, difference(changes)));
@@ -213,6 +214,17 @@ public final class PartitionDeploys {
                             : "");
         }
 
+        /** What readers have left at an undeployed name is theirs again at its next deploy, unless that is divided otherwise. */
+        private void requireNothingStranded() {
+            if (whole.equals(request.name())) {
+                var redivision = new Redivision(rollouts, targets, request.connector());
+                partitions.calls().all(family, row -> {
+                    redivision.requireIfUndeployed(row);
+                    return true;
+                });
+            }
+        }
+
         private void add(List<String> missing) {
             Recipe recipe = recipe();
             deployer.whenSettled(missing, () -> {
@@ -234,6 +246,7 @@ public final class PartitionDeploys {
             if (attempt.isQuestion()) {
                 return Optional.empty();
             }
+            requireNothingStranded();
             Recipe recipe = recipe();
             var redivision = new Redivision(rollouts, targets, request.connector());
             var plan = new JointStop.Plan() {
@@ -294,7 +307,9 @@ public final class PartitionDeploys {
         private void install(Edit edit, Recipe usual, List<String> names, Map<String, Deployment> closed) {
             PrimitiveIterator.OfLong ids = edit.layoutIds(names.size());
             boolean isNew = !closed.isEmpty() || (wanted == null ? latest() != null : wanted.epoch() == 0);
-            Partitioning partitioning = wanted != null && isNew ? wanted.inEpoch(edit.version()) : wanted;
+            Partitioning partitioning = wanted != null && isNew
+                    ? wanted.inEpoch(edit.version(), family.stream().anyMatch(row -> !row.keepsNothing()))
+                    : wanted;
             Settings settings = usual.settings().with(partitioning);
             Slots slots = usual.forPartition(names.getFirst(), settings).slots(edit, roster);
             for (String name : names) {

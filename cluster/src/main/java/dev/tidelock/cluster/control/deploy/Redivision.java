@@ -50,7 +50,23 @@ final class Redivision {
                     logs,
                     "to end those, `undeploy` " + PartitionNames.wholeOf(name) + " first");
         }
-        // Such a reader would not look there again.
+        requireCollected(row, parts, "let those readers finish, or `collect` their items");
+    }
+
+    /** One that is deployed again is judged by its install, as after any undeploy. */
+    void requireIfUndeployed(Deployment row) {
+        if (row.isStopped() && !row.keepsNothing() && !keeps(row)) {
+            requireCollected(
+                    row,
+                    rollouts.readers(row.name(), row.layout()),
+                    "deploy it with the partitions that it had until those readers have finished, or drop the items with `undeploy "
+                            + row.name() + " --forget --force`");
+        }
+    }
+
+    /** Such a reader would not look there again. */
+    private void requireCollected(Deployment row, List<Exports.Readers> parts, String advice) {
+        String name = row.name();
         List<String> left = parts.stream()
                 .flatMap(part -> part.uncollected().stream())
                 .filter(reader -> !keeps(row) || !outputs.contains(reader.port()))
@@ -58,10 +74,7 @@ final class Redivision {
                         + name + "/" + reader.port())
                 .toList();
         if (!left.isEmpty()) {
-            throw Refusals.of(
-                    name + " has undelivered items at ports that would go",
-                    left,
-                    "let those readers finish, or `collect` their items");
+            throw Refusals.of(name + " has undelivered items at ports that would go", left, advice);
         }
     }
 }
