@@ -157,6 +157,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Earlier figures from separate machines](earlier-real-machines.md): those of 0.1.0 and 0.2.0.
 - [Release 0.4.0 on separate machines](release-on-small-machines.md): 600,000 puts a second, faults, and what gives out next.
 - [Partitions on 80 small machines](partitions-on-small-machines.md): 1,500,000 complete, and what keeps them from being held.
+- [Where the time goes](where-the-time-goes.md): the main job on 80 machines, beside its limits.
 - [What limits Quaymark on one machine](limits-of-one-machine.md): idle cores and slow seconds.
 - [Followers feed a hot connector's readers](follower-delivery.md): sparing the leader's network.
 - [What separate machines showed](real-machines.md): what one machine had hidden.
