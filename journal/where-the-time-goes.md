@@ -1,7 +1,89 @@
 # Where the time goes
 
 **Question.** [Nothing above 600,000 was held](partitions-on-small-machines.md) on 80 two-core machines, though the mean server used half a core. What do the machines and the slowest puts wait for,
-and which of a machine's 3,150 packets a second are needless? One machine cannot tell: its loopback costs nothing for a packet, and no host takes its cores one machine at a time.
+and are the machines or the code the limit? One machine cannot tell: its loopback costs nothing for a packet, and no host takes its cores one machine at a time.
 
-**Second question.** On those machines the hosts took a sixth of the time, and most from the load machines. Is the miss the code's or the machines'? The skeleton runs beside it, and the load comes from machines with eight cores.
-Do other gaps or another congestion control shorten the tail? They are switched every 6 s within one run.
+**Method.** Three sites (4, 10 and 12 ms), TLS and default settings. `benchmarks/machines` reads each machine's counters. A put's stages come from a build with a probe at each wait.
+Each figure is from one run, times are in ms, and no run had a violation.
+
+## Quaymark at 800,000
+
+At 44745ba7, for 40 s after 80 s of warm-up, from 42 load machines with four cores. All of it completed, and it was not held.
+
+| | Measured | Limit | How the limit was counted |
+|---|--:|--:|---|
+| Puts a second that all machines bear | 800,000 on 0.91 of their two cores | About 1,700,000 | 0.6 of a core for the tunnels' packets, which the [skeleton](one-loop.md) pays too, and 0.6 for bytes and steps |
+| The same, for the hottest `manifest` | 58,000 to 70,000, of 70,000 offered | 60,000 to 95,000 | Each of its three machines sends an item twice, and a machine sends 60 to 97 MB/s |
+| The same, for the hottest `clearance` | 35,000 to 44,000, of 44,000 | 30,000 to 47,000 | Its coordinator sends an item four times |
+| Typical put | 37 | 14 | The mean of the floors below, by share |
+| Slowest 1% | 410 | 30 | The highest floor |
+
+| A put to | Floor | Typical | Slowest 1% | Its mean stages |
+|---|--:|--:|--:|---|
+| `manifest` | 7 to 13 | 30 | 856 | 5 in the writer's batch, 2 in the inbox, 1 for takes, 10 to 16 for the commit; the rest is the network and the record's gap |
+| `clearance` | 17 | 48 | 259 | 4 in the batch, 3 for takes and places, 22 for the votes, 3 for the record, 18 for the commit |
+| `gate`, beside the coordinator | 7 | 40 | 244 | 10 in the batch, 8 behind other sites' rounds |
+| `gate`, from another site | 17 to 30 | 76 and 84 | 315 and 293 | 12 in the batch, 26 to 31 until a round holds it, 42 to 48 in doubt |
+
+Floors are the round trips and commits that the step needs, with 2 ms to the writer.
+
+| Phase, in seconds from its start | Half of the machines are done | 90% | The last | Why the last was last |
+|---|--:|--:|--:|---|
+| A new server leads its shard | 9.7 | 9.9 | 16.0 | Not found |
+| The 156 connectors are deployed | 1.0 | 1.4 | 2.2 | |
+| A load machine's typical wait is under 200 ms for the rest of the warm-up | 0 | 47 | Over 80 | Its connector's backlog from cold code, and a host that took up to two of its four cores |
+
+| Cores of a server's machine, of 2 | Mean | Median | 90% | Most |
+|---|--:|--:|--:|--:|
+| Computing in the server | 0.44 | 0.45 | 0.62 | 0.82 |
+| Of that, the loop | 0.30 | 0.32 | 0.47 | 0.52 |
+| Of that, writing to disk | 0.06 | 0.06 | 0.08 | 0.09 |
+| Sending and receiving: the kernel and the tunnels | 0.47 | 0.48 | 0.64 | 0.74 |
+| Waiting for the host | 0.28 | 0.21 | 0.68 | 1.09 |
+| Idle, waiting for messages | 0.77 | 0.76 | 1.07 | 1.24 |
+| *The server's threads that wait for a core* | 0.43 | 0.42 | 0.65 | 1.24 |
+| *Share of the time with the disk busy* | 0.14 | 0.13 | 0.22 | 0.38 |
+| *MB/s sent to peers; to clients* | 14; 16 | 9; 14 | 32; 33 | 97; 69 |
+| *Packets a second in and out, with data; without* | 3,100; 910 | | | |
+
+Collections stopped a server for 0.1% of the time.
+
+**Why the slowest 1% were slow.**
+
+| Cause | Evidence |
+|---|---|
+| Waiting for others | A far put to `gate` is a twelfth of the load, and its median alone is near the limit. So the p99 of a typical second was about 100, on every load machine. |
+| Slower machines | The hosts took a third of a core or more from about one machine in three, for 10 s to minutes. The seconds in `manifest` were one writer's, whose machine lost one to two cores. |
+| More work | In a second cluster the two hottest connectors fell behind for good, by 36 and 95 s. The `clearance`'s coordinator sent 65 MB/s with a quarter of a core idle. |
+
+## Partitions at 1,500,000
+
+The same machines completed 1,488,000, with a p50 of 72 and a p99 of 19,900. The mean machine computed for 0.57 of a core, sent and received for 0.55, lost 0.33 to its host, and idled for 0.53.
+The hosts took twice as much as in the earlier runs, whose p50 was 35. The balancer made about 250 moves a minute away from slowed machines, so that the healthy ones were full while the slowed stood idle.
+The seconds were mostly at load machines that lost two cores or more.
+
+## What was tried
+
+**Load machines with eight cores,** so that a host's share would be enough for them. They still lost up to 2.3 cores.
+
+**Other gaps and congestion control,** [switched every 6 s](attempts/gaps-switched-in-a-run.patch) within one run at 800,000, six times each. Figures are the medians of those turns.
+
+| Rule | The median load machine's p99 | Its range | Puts over 60 ms |
+|---|--:|---|--:|
+| As it is: a gap of up to 10 ms, and BBR | 121 | 98 to 146 | 35% |
+| Clients renew BBR too | 108 | 85 to 139 | 33% |
+| Cubic | 111 | 87 to 137 | 32% |
+| A gap of up to 4 ms | 132 | 101 to 184 | 34% |
+| That, and Cubic | 111 | 103 to 195 | 30% |
+| A gap of up to 18 ms | 99 | 84 to 156 | 29% |
+
+None is outside the noise, and none was kept. **Wrong guess:** that the gaps were most of a commit's time. Shorter ones make more packets, which cost what they save.
+
+**The skeleton,** which moves Quaymark's bytes and has no semantics, ran on 78 of the second cluster's machines at 800,000. Its machines spent 0.33 of a core in Java and 0.59 in the tunnels, against Tidelock's 0.48 and 0.64.
+Its median load machine had a p50 of 44, as Tidelock's had. Its hottest flow fell behind too, with a p50 of 1,821, and its p99 was tens of seconds, since it cannot move work off a slow machine.
+
+## What stands in the way
+
+- **For Quaymark, the uplinks of two connectors.** One order for 70,000 items a second, with four readers, needs 216 MB/s from three machines. Only partitions or more machines for each shard divide that.
+- **For the p99, the hops of a step across a cut,** each of which waits for a core on a machine that its host may have stopped.
+- **For the mean machine, packets.** The tunnels take about 150 µs for each. The server itself is within half again of the skeleton.
