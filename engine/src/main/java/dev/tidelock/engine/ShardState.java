@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.model.Fragment;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -65,6 +66,9 @@ public interface ShardState {
 
     /** An engine that is only to warm up the code of a takeover. It has the parts that were installed last, and so stays cheap among thousands. */
     Engine rehearse(long nowNanos, Predicate<PartId> halted);
+
+    /** The fragments of the parts that {@link #rehearse} would have. */
+    List<Fragment> rehearsedFragments();
 
     /** Begins to read the backup that is to replace this state, which itself stays as it is. */
     Loader load();

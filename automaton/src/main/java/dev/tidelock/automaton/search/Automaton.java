@@ -1,5 +1,7 @@
 package dev.tidelock.automaton.search;
 
+import java.util.ArrayList;
+import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
@@ -13,6 +15,19 @@ import java.util.List;
  * no flow and gives no reason. It is deterministic, and used by one thread.
  */
 public interface Automaton {
+    /** Compiles a fragment's expressions. No automaton compiles them again while they are referred to. */
+    static List<Expression> compileExpressions(Fragment fragment) {
+        List<Expression> compiled = new ArrayList<>();
+        for (Wiring.Atom atom : new Wiring(List.of(fragment), false).atoms) {
+            if (atom.behaviour() instanceof Expression expression) {
+                compiled.add(expression.probe());
+            } else if (atom.behaviour() instanceof RuleTable rules) {
+                compiled.addAll(rules.expressions());
+            }
+        }
+        return compiled;
+    }
+
     static Automaton of(List<Fragment> fragments, Ends ends) {
         return new SearchAutomaton(fragments, ends);
     }

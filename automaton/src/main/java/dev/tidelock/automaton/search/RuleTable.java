@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.search;
 
+import java.util.Collection;
 import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
@@ -76,6 +77,10 @@ public final class RuleTable {
         Arrays.setAll(feeds, _ -> new BitSet());
         rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
         originates = Arrays.stream(rows).anyMatch(row -> row.originates);
+    }
+
+    Collection<Expression> expressions() {
+        return expressions.values();
     }
 
     Expression expression(Term.Cel term) {

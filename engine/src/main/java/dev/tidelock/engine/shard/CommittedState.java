@@ -1,5 +1,6 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.model.Fragment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -209,5 +210,12 @@ public final class CommittedState implements ShardState {
     public Engine rehearse(long nowNanos, Predicate<PartId> halted) {
         return new Leader(
                 store.copyOfLatest(REHEARSED_PARTS), store.skippedTerms() + 1, nowNanos, PartMemory.ENDLESS, halted);
+    }
+
+    @Override
+    public List<Fragment> rehearsedFragments() {
+        return store.latestParts(REHEARSED_PARTS).stream()
+                .flatMap(stored -> stored.part().fragments().stream())
+                .toList();
     }
 }

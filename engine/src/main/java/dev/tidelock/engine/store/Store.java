@@ -277,13 +277,13 @@ public final class Store {
     /** A {@link #copy} of so many parts, those that were installed last. */
     public Store copyOfLatest(int count) {
         Store copy = new Store(shard);
-        describe(
-                parts.sequencedValues().reversed().stream()
-                        .limit(count)
-                        .toList()
-                        .reversed(),
-                new StoreCopy(copy));
+        describe(latestParts(count), new StoreCopy(copy));
         return copy;
+    }
+
+    /** In the order of their installs. */
+    public List<PartStore> latestParts(int count) {
+        return parts.sequencedValues().reversed().stream().limit(count).toList().reversed();
     }
 
     public void writeTo(OutputStream stream) throws IOException {

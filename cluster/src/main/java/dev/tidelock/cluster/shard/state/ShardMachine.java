@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.shard.state;
 
+import dev.tidelock.model.Fragment;
+import dev.tidelock.automaton.search.Automaton;
+import dev.tidelock.automaton.cel.Expression;
 import static dev.tidelock.cluster.shard.state.ShardFormat.ENGINE_RECORD;
 import static dev.tidelock.cluster.shard.state.ShardFormat.FACT_RECORD;
 import static dev.tidelock.cluster.shard.state.ShardFormat.LOAD_RECORD;
@@ -116,6 +119,9 @@ public final class ShardMachine implements StateMachine {
     private volatile boolean used;
     private volatile long installs;
     private volatile long appliedBytes;
+
+    @SuppressWarnings("unused") // The collector would take what only a takeover needs.
+    private volatile Set<Expression> rehearsedExpressions = Set.of();
 
     /** {@code level} gives that of the formats which every member reads. */
     public ShardMachine(
@@ -267,14 +273,20 @@ public final class ShardMachine implements StateMachine {
         return chunks.gather(missing, index, onSafe);
     }
 
-    /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */
+    /** Runs a turn of an engine on a copy of the state, and throws both away. It keeps the compiled expressions. Any thread. */
     public void warmUp() {
         Engine engine;
+        List<Fragment> fragments;
         synchronized (this) {
             engine = state.rehearse(Time.loopNanos(), facts::isHalted);
+            fragments = state.rehearsedFragments();
         }
         engine.attach(new BriefHost());
         var _ = engine.turn(Time.loopNanos());
+        // That turn has built no automaton for a fragment that waits to hear from its neighbours.
+        rehearsedExpressions = fragments.stream()
+                .flatMap(fragment -> Automaton.compileExpressions(fragment).stream())
+                .collect(ImmutableSet.toImmutableSet());
         // Even if no fragment here has an expression, those that it will be offered may.
         Expressions.warmUp();
     }
