@@ -64,6 +64,26 @@ class GenerationsTest {
     }
 
     @Test
+    void aStreamGoesOnWithoutACommitOnlyIfWhatItHearsIsSaved() {
+        Client first = open(new Opening(true, OLD));
+        first.put(1);
+        failOver();
+
+        Client second = new Client("crane", new Opening(false, OLD));
+        assertThat(engine.turn(nowNanos).record()).isNull();
+        assertThat(second.nextSeq).isEqualTo(2);
+
+        second.session.put(2, Value.NULL, Session.NO_TIMEOUT);
+        Turn unsaved = engine.turn(nowNanos);
+        Client third = new Client("crane", new Opening(false, OLD));
+        Turn opening = engine.turn(nowNanos);
+        assertThat(third.state).isEqualTo("silent");
+        unsaved.onCommit();
+        opening.onCommit();
+        assertThat(third.nextSeq).isEqualTo(3);
+    }
+
+    @Test
     void aSessionThatNeverResumedIsReplacedToo() {
         long generation = open(new Opening(false, ANY_GENERATION)).generation;
         failOver();

@@ -199,6 +199,11 @@ public final class LivePart {
         }
     }
 
+    /** Whether all that this leader has written of it has committed. */
+    public boolean isSaved() {
+        return context.isSaved(store.writtenInRecord);
+    }
+
     /** Applies an effect that is saved elsewhere. The caller must see to the log, by joining {@link #beforeWrites}. */
     public void writeUnlogged(Effect effect) {
         noteNews();

@@ -191,6 +191,9 @@ public final class PortSession implements Session {
             // A new session numbers its operations from what it is told.
             catchingUp = true;
             opened.whenCaughtUp(this::endCatchingUp);
+        } else if (opening.kind().isStream() && !port.canBeReason() && opened.part.isSaved()) {
+            // It goes on from an earlier stream, and hears nothing that could be taken back. So its repeats need not wait for a commit.
+            announce(port, message -> context.closing.add(() -> tellNow(message)));
         } else {
             announce(port);
         }
@@ -680,11 +683,13 @@ public final class PortSession implements Session {
 
     void tell(boolean urgent, Consumer<Caller> message) {
         endGathering();
-        context.afterCommit(urgent, () -> {
-            if (caller != null) {
-                message.accept(caller);
-            }
-        });
+        context.afterCommit(urgent, () -> tellNow(message));
+    }
+
+    private void tellNow(Consumer<Caller> message) {
+        if (caller != null) {
+            message.accept(caller);
+        }
     }
 
     private void endGathering() {
@@ -714,6 +719,10 @@ public final class PortSession implements Session {
     }
 
     private void announce(PortEnd port) {
+        announce(port, this::tell);
+    }
+
+    private void announce(PortEnd port, Consumer<Consumer<Caller>> teller) {
         if (lane != null) {
             long nextSeq = lane.ledger.nextSeq();
             long done = lane.ledger.done();
@@ -723,7 +732,7 @@ public final class PortSession implements Session {
             boolean earlier = port.store.generations().hasEarlierNumbers(lane.id);
             Cursors cursors = port.cursors();
             List<Integer> subscribedAt = cursors == null ? null : cursors.partitionsOf(lane.ledger.client());
-            tell(listener -> {
+            teller.accept(listener -> {
                 announced = true;
                 listener.joined(generation);
                 if (saves) {

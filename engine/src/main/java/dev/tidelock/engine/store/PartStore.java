@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable state of one part: its ends, and the rounds that are not finished. */
 public final class PartStore {
+    /** The last record in which a leader has written to its own copy of the part. It is not stored. */
+    public long writtenInRecord;
+
     private Effect.Install install;
     private @Nullable Set<String> savingPorts;
     private final List<EndStore> ends = new ArrayList<>();

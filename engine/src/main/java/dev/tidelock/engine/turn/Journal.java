@@ -88,6 +88,7 @@ public final class Journal {
     public PartStore install(Part part, ByteString json) {
         write(new Effect.Install(part, json));
         selected = store.part(part.deployment());
+        selected.writtenInRecord = openRecord.getAsLong();
         return selected;
     }
 
@@ -146,6 +147,7 @@ public final class Journal {
     private void select(PartStore part) {
         if (selected != part) {
             selected = part;
+            part.writtenInRecord = openRecord.getAsLong();
             write(new Effect.Select(part.part().deployment()));
         }
     }
