@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends made-up puts through this process's gRPC code and engines, so that the JVM compiles them before a busy shard's
- * clients all arrive at once. They use a listener of their own on loopback, which admits nobody else.
+ * clients all arrive at once. The engines fail over meanwhile, since the compiler would drop its code at each branch that only a takeover takes. They use a listener of their own on loopback, which admits nobody else.
  */
 final class Drill {
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
@@ -65,7 +65,13 @@ final class Drill {
     private static final List<String> INPUTS = List.of("in", "near", "near", "job");
     private static final List<String> OUTPUTS = List.of("out", "too", "kept", "beside", "far", "sent", "left", "right");
     private static final int ROUNDS = 300;
+    private static final int ROUNDS_PER_FAILOVER = 13;
     private static final int LARGEST_BATCH = 48;
+
+    /** Each writer's puts in some of the failovers. So many take the ways that a busy shard's repeats do. */
+    private static final int BACKLOG = 1_500;
+
+    private static final int ROUNDS_PER_BACKLOG = 7 * ROUNDS_PER_FAILOVER;
     private static final String TEXT = "made up ".repeat(60);
     private static final Duration LONGEST = Duration.ofSeconds(5);
 
@@ -107,6 +113,7 @@ final class Drill {
             try {
                 String host = address.getAddress().getHostAddress();
                 practise(
+                        mockUp,
                         mustStop,
                         ClusterOptions.of(
                                         HostAndPort.fromParts(host, door.port()).toString())
@@ -121,7 +128,7 @@ final class Drill {
         return taken.get();
     }
 
-    private void practise(BooleanSupplier mustStop, ClusterOptions options) {
+    private void practise(MockUp mockUp, BooleanSupplier mustStop, ClusterOptions options) {
         for (String port : OUTPUTS) {
             connect(options).reader(NAME + "/" + port).subscribe(new Callback() {
                 @Override
@@ -141,9 +148,15 @@ final class Drill {
         Deadline deadline = Deadline.after(LONGEST);
         for (int round = 0; round < ROUNDS && !deadline.passed() && !mustStop.getAsBoolean(); round++) {
             List<CompletableFuture<?>> puts = new ArrayList<>();
-            for (int i = 0; i <= round % LARGEST_BATCH; i++) {
+            int batch = (round + 1) % ROUNDS_PER_BACKLOG == 0 ? BACKLOG : 1 + round % LARGEST_BATCH;
+            for (int i = 0; i < batch; i++) {
                 Payload item = Payload.json("{\"text\": \"" + TEXT + "\", \"number\": " + (round + i) % 10 + "}");
                 writers.forEach(writer -> puts.add(writer.putAsync(item)));
+            }
+            if ((round + 1) % ROUNDS_PER_FAILOVER == 0) {
+                // Some puts are then settled, some in doubt, and some on their way.
+                Waiting.done(puts.get(round % INPUTS.size()), deadline.left());
+                mockUp.failOver();
             }
             Waiting.done(CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new)), deadline.left());
             Waiting.sleep(REST);

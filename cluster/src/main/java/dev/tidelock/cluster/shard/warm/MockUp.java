@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.shard.warm;
 
+import dev.tidelock.engine.ShardState;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.collect.Iterables;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Output;
@@ -32,32 +35,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One connector on real engines that belong to no cluster and save nothing, for a cold server to practise on. */
 public final class MockUp implements Venue, Directory, AutoCloseable {
-    private static final long TERM = 1;
-
     private final Server self;
     private final String name;
-    private final Map<Integer, EngineHost> hosts = new HashMap<>();
+    private final Loop loop;
+    private final Map<Integer, Vacuum> shards = new HashMap<>();
     private final Map<String, Route> routes = new HashMap<>();
+    private int failovers;
     private final Output output = new Output(() -> 0);
 
     public MockUp(Loop loop, Server self, String name, Connector connector, List<PlacementRule> rules) {
+        this.loop = loop;
         this.self = self;
         this.name = name;
         for (Part part :
                 Planner.plan(name, 1, connector, rules, ShardSlot.madeUp(rules)).parts()) {
-            Engine engine = CommittedState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
-            engine.admin().install(part, List.of(), () -> {});
-            hosts.put(
-                    part.shard(),
-                    new EngineHost(
-                            loop,
-                            part.shard(),
-                            TERM,
-                            engine,
-                            new TermFacts(ShardFacts.NONE),
-                            ShardFormat::engineRecord,
-                            new Vacuum(),
-                            new Tally()));
+            shards.put(part.shard(), new Vacuum(part));
             part.fragments().stream()
                     .flatMap(fragment -> fragment.ends().stream())
                     .filter(end -> end.kind() == End.Kind.PUT || end.kind() == End.Kind.TAKE)
@@ -65,11 +57,47 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
                             end.name(),
                             new Route(part.shard(), end.kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE)));
         }
-        hosts.values().forEach(EngineHost::start);
+        shards.values().forEach(shard -> shard.host.start());
     }
 
-    /** Records commit at once, and frames go straight to the other engine. */
+    /** Gives one of the shards, each in turn, a new leader. What the old one had not logged is lost, and its clients are sent away. */
+    public void failOver() {
+        Iterables.get(shards.values(), failovers++ % shards.size()).failOver();
+    }
+
+    /** One shard. Records commit at once, and frames go straight to the other engine. */
     private final class Vacuum implements EngineHost.Surroundings, Appender {
+        private final int shard;
+        private final ShardState state;
+        private long term;
+        private volatile EngineHost host;
+
+        Vacuum(Part part) {
+            shard = part.shard();
+            state = CommittedState.empty(shard);
+            Engine engine = nextEngine();
+            engine.admin().install(part, List.of(), () -> {});
+            host = hostFor(engine);
+        }
+
+        synchronized void failOver() {
+            EngineHost old = host;
+            Engine engine = nextEngine();
+            engine.noteVacancy(EngineHost.nowNanos());
+            host = hostFor(engine);
+            host.start();
+            old.end();
+        }
+
+        private Engine nextEngine() {
+            return state.lead(++term, EngineHost.nowNanos());
+        }
+
+        private EngineHost hostFor(Engine engine) {
+            var facts = new TermFacts(ShardFacts.NONE);
+            return new EngineHost(loop, shard, term, engine, facts, ShardFormat::engineRecord, this, new Tally());
+        }
+
         @Override
         public Appender group() {
             return this;
@@ -87,15 +115,18 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
 
         @Override
         public void pass(long term, int toShard, byte[] message) {
-            Objects.requireNonNull(hosts.get(toShard)).receive(message, 0);
+            Objects.requireNonNull(shards.get(toShard)).host.receive(message, 0);
         }
 
         @Override
         public void broke(EngineHost host) {}
 
         @Override
-        public void append(long expectedTerm, byte[] record, Group.Completion completion) {
-            completion.completed(true);
+        public synchronized void append(long expectedTerm, byte[] record, Group.Completion completion) {
+            if (expectedTerm == term && record.length > 0) {
+                state.apply(UnsafeByteOperations.unsafeWrap(record, 1, record.length - 1));
+            }
+            completion.completed(expectedTerm == term);
         }
     }
 
@@ -116,7 +147,8 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
 
     @Override
     public @Nullable Leadership leadership(int shard) {
-        return hosts.get(shard);
+        Vacuum found = shards.get(shard);
+        return found == null ? null : found.host;
     }
 
     @Override
@@ -154,6 +186,6 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
 
     @Override
     public void close() {
-        hosts.values().forEach(EngineHost::end);
+        shards.values().forEach(shard -> shard.host.end());
     }
 }
