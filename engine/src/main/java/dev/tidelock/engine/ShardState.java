@@ -1,7 +1,7 @@
 package dev.tidelock.engine;
 
-import dev.tidelock.model.Fragment;
 import com.google.protobuf.ByteString;
+import dev.tidelock.model.Fragment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
-import java.util.ArrayList;
-import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

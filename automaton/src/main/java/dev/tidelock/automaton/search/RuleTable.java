@@ -1,6 +1,5 @@
 package dev.tidelock.automaton.search;
 
-import java.util.Collection;
 import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
@@ -11,6 +10,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;

@@ -192,7 +192,8 @@ public final class PortSession implements Session {
             catchingUp = true;
             opened.whenCaughtUp(this::endCatchingUp);
         } else if (opening.kind().isStream() && !port.canBeReason() && opened.part.isSaved()) {
-            // It goes on from an earlier stream, and hears nothing that could be taken back. So its repeats need not wait for a commit.
+            // It goes on from an earlier stream, and hears nothing that could be taken back. So its repeats need not
+            // wait for a commit.
             announce(port, message -> context.closing.add(() -> tellNow(message)));
         } else {
             announce(port);

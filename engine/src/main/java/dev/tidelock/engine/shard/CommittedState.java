@@ -1,6 +1,5 @@
 package dev.tidelock.engine.shard;
 
-import dev.tidelock.model.Fragment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -23,6 +22,7 @@ import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.engine.store.Weight;
+import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.io.InputStream;

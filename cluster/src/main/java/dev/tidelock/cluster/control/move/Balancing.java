@@ -50,6 +50,9 @@ public final class Balancing {
     }
 
     public void run() {
+        // The catalog's last leader may have taken shards with it. Their takeovers need the cores, and distort the
+        // measurements.
+        Waiting.sleep(BUSY_PERIOD);
         while (!Waiting.stopping()) {
             // The more servers were asked, the longer the rest, so that asking takes a small part of a core.
             Deadline next = Deadline.after((busy() ? BUSY_PERIOD : IDLE_PERIOD).plusMillis(latest.size()));

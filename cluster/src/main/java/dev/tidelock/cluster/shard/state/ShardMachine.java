@@ -1,8 +1,5 @@
 package dev.tidelock.cluster.shard.state;
 
-import dev.tidelock.model.Fragment;
-import dev.tidelock.automaton.search.Automaton;
-import dev.tidelock.automaton.cel.Expression;
 import static dev.tidelock.cluster.shard.state.ShardFormat.ENGINE_RECORD;
 import static dev.tidelock.cluster.shard.state.ShardFormat.FACT_RECORD;
 import static dev.tidelock.cluster.shard.state.ShardFormat.LOAD_RECORD;
@@ -12,7 +9,9 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
+import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.shard.chunk.CopyChunks;
 import dev.tidelock.engine.Chunk;
@@ -24,6 +23,7 @@ import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.UnbuildablePartException;
 import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.model.Fragment;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.environment.Threads;
 import dev.tidelock.net.environment.Time;

@@ -1,8 +1,7 @@
 package dev.tidelock.cluster.shard.warm;
 
-import dev.tidelock.engine.ShardState;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Output;
@@ -16,6 +15,7 @@ import dev.tidelock.cluster.shard.state.TermFacts;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
