@@ -12,6 +12,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [The meaning of "only if it must"](context-dependence.md): when a `lossy` may lose, and a low input flow.
 - [Chains of fifos run as one buffer](fifo-fusion.md): no steps for hidden moves.
 - [Logs and subscribers](logs.md): each item once, and a cursor for each name.
+- [A history of steps](history.md): who records a step across a cut, and how a value is stored once.
 - [Buffers with keys and time](keyed-buffers.md): `delay`, `join` and `jobs`.
 - [Queues by key, stamps and calls](queues-by-key.md): how many small queues share chunks, and how a caller knows its reply.
 - [Blaming the item at fault](blaming-the-item-at-fault.md): why nothing is guessed when an expression fails, and how `dead add` names one item.

@@ -552,3 +552,9 @@ No second model had read these when they were made.
 |---|---|---|
 | `call_gets_another_reply --session`, `old_reply_answers_renumbered_call --control` | A stamp has no `session` any more. | With the `seq` alone, each call that is answered must get its own reply. Before, it could also get none. |
 | `test_a_first_take_at_a_log_is_heard_at_every_partition` | Its stand-in opened one partition only after the other had given an item, which is now forbidden. | No take may be sent before both have subscribed, and a later reader must not wait. |
+
+## Histories
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `TenantsTest.noAdminCallShowsAServiceWhatIsAnothers` | It wanted every method refused to a token for a port. `history` shows such a token its own operations. | The connector has a history with another client's puts, and the token must get an empty page. All other methods are refused as before. |

@@ -74,6 +74,7 @@ The top package, `dev.tidelock.engine`, is the API. Below it, imports point down
 |---|---|
 | `shard` | Assembles the rest into an engine and a committed state. |
 | `move` | Hands a running part to another shard. |
+| `history` | [Records a part's steps](history.md), and searches them. |
 | `deploy` | Counts, packs and receives stocks. |
 | `negotiate` | [Phase 1](../docs/architecture.md#a-step-across-a-cut): the tree, offers, loans and planning. Only progress rests on it. |
 | `commit` | Phase 2: coordinator, participant and relay. It knows of phase 1 only the three methods of `Topology`, and trusts none. |

@@ -84,7 +84,7 @@ public interface ClusterAdmin {
         return history(request, null);
     }
 
-    /** @param scope null for all steps */
+    /** Gives the steps that the scope covers, or without one all. */
     History.Page history(History request, History.@Nullable Scope scope);
 
     /** Returns when no part has a step from before that time. */

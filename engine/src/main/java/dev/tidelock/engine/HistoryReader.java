@@ -66,7 +66,7 @@ public interface HistoryReader {
             int mostSteps,
             long mostBytes) {}
 
-    /** @param reached it has all that was asked for up to this place, which lies after the question's. Null if it has all. */
+    /** It has all that was asked for up to the place {@code reached}, which lies after the question's. That is null if it has all. */
     record Answer(List<Step> steps, @Nullable Place reached) {}
 
     /** Null unless the part records its steps. */
@@ -78,6 +78,6 @@ public interface HistoryReader {
     /** No step has a later {@link Place#time}. It is 0 if the part has had none under this leader. */
     long newestTime();
 
-    /** @param disk gives a chunk's items, and may wait or throw */
+    /** Searches. {@code disk} gives a chunk's items, and may wait or throw. */
     Answer find(Question question, Function<Chunk, List<Value>> disk);
 }

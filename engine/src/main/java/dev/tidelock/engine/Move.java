@@ -49,7 +49,7 @@ public record Move(
         return new Move(kind, name, end, skip, count, total, read);
     }
 
-    /** @param keepMillis how long the new deployment keeps steps, or 0 if it records none */
+    /** Sends a history to a deployment that keeps steps so long, or with 0 records none. */
     public static Move history(long keepMillis) {
         return new Move(End.Kind.TAKE, Stock.HISTORY, INTO_HISTORY, 0, 0, keepMillis);
     }

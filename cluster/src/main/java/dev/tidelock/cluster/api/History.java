@@ -49,7 +49,7 @@ public record History(
     /** {@code next} is null on the last page. One before that may be empty. */
     public record Page(List<Step> steps, @Nullable String next) {}
 
-    /** @param step its id, as clients see it */
+    /** One step, with its id as clients see it. */
     public record Step(String step, String at, List<Entry> operations) {}
 
     /**
@@ -77,6 +77,6 @@ public record History(
     /** Drops the steps from before that time. */
     public record Trim(String connector, String before) {}
 
-    /** @param before the time that was meant, of RFC 3339 */
+    /** Names the time that was meant, in RFC 3339. */
     public record Trimmed(String connector, String before) {}
 }
