@@ -68,8 +68,8 @@ def in_time(cluster: Cluster) -> dict[str, bool]:
 def through_changes(cluster: Cluster) -> dict[str, bool]:
     before: list[Json] = []
     kept = True
-    for number, division in enumerate([["--partitions", 3], ["--partitions", 2], []]):
-        cluster.try_deploy("split", QUEUE, "--history", "1h", *division, "--yes").check()
+    for number, division in enumerate(["--partitions 3", "--partitions 2", ""]):
+        cluster.try_deploy("split", QUEUE, "--history", "1h", *division.split(), "--yes").check()
         kept &= steps(cluster, "split") == before
         for client in range(6):
             cluster.cli("put", "split/in", client, "--client", f"w{number}-{client}").check()

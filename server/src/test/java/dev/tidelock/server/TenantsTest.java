@@ -1,20 +1,20 @@
 package dev.tidelock.server;
 
-import java.util.Map;
-import dev.tidelock.cluster.api.Deploy;
-import dev.tidelock.treo.Treo;
-import dev.tidelock.model.Recording;
-import dev.tidelock.model.Settings;
-import dev.tidelock.model.Connector;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Recording;
+import dev.tidelock.model.Settings;
 import dev.tidelock.server.Http.Answer;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.security.Grants;
+import dev.tidelock.treo.Treo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -38,8 +38,19 @@ class TenantsTest {
         operator = as(Grants.ALL);
         service = as(new Grants(List.of("msc-*"), List.of("shared/in"), List.of("shared/msc"), NONE));
         tenant = as(new Grants(NONE, NONE, NONE, List.of("own/*")));
-Connector shared = Treo.compileText("shared", "import reo.fifo; shared(in, msc, secret) { fifo<9>(in, msc) fifo<2>(in, secret) }", Map.of());
-secured.cluster.admin().deploy(new Deploy("shared", shared, List.of(), Settings.DEFAULT.withHistory(new Recording(3_600_000, null)), false, true));
+        Connector shared = Treo.compileText(
+                "shared",
+                "import reo.fifo; shared(in, msc, secret) { fifo<9>(in, msc) fifo<2>(in, secret) }",
+                Map.of());
+        secured.cluster
+                .admin()
+                .deploy(new Deploy(
+                        "shared",
+                        shared,
+                        List.of(),
+                        Settings.DEFAULT.withHistory(new Recording(3_600_000, null)),
+                        false,
+                        true));
         secured.cluster.deploy("own", "import reo.fifo; own(in, out) { fifo<9>(in, out) }");
         secured.cluster.deploy("own_secret", "import reo.fifo; own_secret(in, secret) { fifo<1>(in, secret) }");
         put("own/in", "secret-writer", 1);
@@ -65,12 +76,13 @@ secured.cluster.admin().deploy(new Deploy("shared", shared, List.of(), Settings.
                 assertThat(service.post(method, request).body()).as(method).doesNotContain("secret", "->");
             }
             assertRefused(service, method, requestsAbout("own_secret"));
-if (!method.equals("history")) {
-assertRefused(service, method, List.of("{'connector': 'shared'}", "{'name': 'shared'}"));
-}
-}
-assertThat(operator.post("history", "{'connector': 'shared'}").body()).contains("secret-writer");
-assertThat(service.post("history", "{'connector': 'shared'}").body().strip()).isEqualTo("{\"steps\":[],\"next\":null}");
+            if (!method.equals("history")) {
+                assertRefused(service, method, List.of("{'connector': 'shared'}", "{'name': 'shared'}"));
+            }
+        }
+        assertThat(operator.post("history", "{'connector': 'shared'}").body()).contains("secret-writer");
+        assertThat(service.post("history", "{'connector': 'shared'}").body().strip())
+                .isEqualTo("{\"steps\":[],\"next\":null}");
     }
 
     @Test
