@@ -546,6 +546,10 @@ No second model had read these when they were made.
 | Test | Change |
 |---|---|
 | `Healing` | After a bad disk, a shard may [wait for a removed server](bugs/dead-leaver-blocks-shard.md), which is a known issue. In that case alone the operator now runs `recover`, as `status` says. All ledgers still hold, so nothing may be lost. |
+| `Healing` | It starts the servers that `adopt` asks for, and makes no other call while the catalog has no leader. Its patience is the same. |
+| `Audit.deployIfStopped` | It no longer believes a `status` that says that it is unconfirmed. |
+| `SteadyClient` | A seek names the generation that it replaces, as the libraries do. Without that, a late try ends the session, which is a [proven limit](../docs/limits.md#proven-limits). |
+
 ## Calls and subscribers in partitions
 
 | Test | Why it changed | Now |

@@ -78,24 +78,25 @@ class ArchitectureTest {
             "com\\.google\\.common\\.base\\.(Stopwatch|Ticker)\\..*"));
 
     /** Clocks, timers, new threads, random sources, the heap and files, matched against OWNER.MEMBER(PARAMETERS) of each call. */
-    private static final Pattern PAST_THE_ENVIRONMENT = Pattern.compile(String.join(
-            "|",
-            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode).*",
-            "java\\.time\\.((Clock|InstantSource)\\.|\\w+\\.now).*",
-            "java\\.lang\\.Thread\\.(<init>|of\\w+|startVirtualThread|sleep|join\\(.+\\)).*",
-            "java\\.lang\\.(Object\\.wait|Runtime\\.(maxMemory|availableProcessors)|management\\.|(Strict)?Math\\.random).*",
-            "java\\.util\\.concurrent\\.Executors\\.(?!newThreadPerTaskExecutor).*",
-            "java\\.util\\.concurrent\\.(\\w*ThreadPoolExecutor|ForkJoin\\w*|ThreadLocalRandom|locks\\.LockSupport)\\..*",
-            "java\\.util\\.concurrent\\.(ExecutorService\\.close|TimeUnit\\.(sleep|timed)).*",
-            "java\\.util\\.concurrent\\.(?!TimeUnit\\.)[\\w.$]+\\(.*TimeUnit.*",
-            "java\\.util\\.concurrent\\.\\w+\\.\\w+Async\\((?!.*Executor).*",
-            "java\\.util\\.(Timer\\.|\\w*Random\\.<init>\\(\\)|UUID\\.randomUUID|Collections\\.shuffle\\([^,]*$).*",
-            "java\\.util\\..*\\.parallel\\w*\\(.*",
-            "java\\.security\\.SecureRandom\\..*",
-            "java\\.nio\\.(file\\.Files|channels\\.FileChannel)\\..*",
-            "io\\.netty\\.util\\.concurrent\\.Ticker\\..*",
-            "com\\.google\\.common\\.base\\.(Stopwatch\\.create\\w+\\(\\)|Ticker\\.system|Suppliers\\.memoizeWith).*",
-            "com\\.google\\.common\\.util\\.concurrent\\.(RateLimiter\\.|Uninterruptibles\\..*(Duration|TimeUnit)).*"));
+    private static final Pattern PAST_THE_ENVIRONMENT = Pattern.compile(
+            String.join(
+                    "|",
+                    "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode).*",
+                    "java\\.time\\.((Clock|InstantSource)\\.|\\w+\\.now).*",
+                    "java\\.lang\\.Thread\\.(<init>|of\\w+|startVirtualThread|sleep|join\\(.+\\)).*",
+                    "java\\.lang\\.(Object\\.wait|Runtime\\.(maxMemory|availableProcessors)|management\\.|(Strict)?Math\\.random).*",
+                    "java\\.util\\.concurrent\\.Executors\\.(?!newThreadPerTaskExecutor).*",
+                    "java\\.util\\.concurrent\\.(\\w*ThreadPoolExecutor|ForkJoin\\w*|ThreadLocalRandom|locks\\.LockSupport)\\..*",
+                    "java\\.util\\.concurrent\\.(ExecutorService\\.close|TimeUnit\\.(sleep|timed)).*",
+                    "java\\.util\\.concurrent\\.(?!TimeUnit\\.)[\\w.$]+\\(.*TimeUnit.*",
+                    "java\\.util\\.concurrent\\.\\w+\\.\\w+Async\\((?!.*Executor).*",
+                    "java\\.util\\.(Timer\\.|\\w*Random\\.<init>\\(\\)|UUID\\.randomUUID|Collections\\.shuffle\\([^,]*$).*",
+                    "java\\.util\\..*\\.parallel\\w*\\(.*",
+                    "java\\.security\\.SecureRandom\\..*",
+                    "java\\.nio\\.(file\\.Files|channels\\.FileChannel)\\..*",
+                    "io\\.netty\\.util\\.concurrent\\.Ticker\\..*",
+                    "com\\.google\\.common\\.base\\.(Stopwatch\\.create\\w+\\(\\)|Ticker\\.system|Suppliers\\.memoizeWith).*",
+                    "com\\.google\\.common\\.util\\.concurrent\\.(RateLimiter\\.|Monitor\\.|Uninterruptibles\\..*(Duration|TimeUnit)).*"));
 
     /** What runs in the cluster simulator. */
     private static final String[] SIMULATED = {packages("cluster"), packages("server.ports"), packages("replication")};

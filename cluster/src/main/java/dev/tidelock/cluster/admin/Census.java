@@ -283,13 +283,26 @@ final class Census {
 
     /**
      * Whether a log that counts names other members than the catalog does, since one of the two is from before a move of
-     * copies. No move mends that: the catalog sees no need for one, or the one under way has no leader to make it.
+     * copies. No move mends that: the catalog sees no need for one, or the one under way cannot be made.
      */
     boolean hasOutdatedMembers(Shard shard) {
         return shard.moving()
-                ? leader(shard.id()).isEmpty()
-                        && logsThatCount(shard).anyMatch(log -> !shard.holders().containsAll(log.members()))
+                ? movesToGivenUpCopy(shard)
+                        || (leader(shard.id()).isEmpty()
+                                && logsThatCount(shard)
+                                        .anyMatch(log -> !shard.holders().containsAll(log.members())))
                 : logsThatCount(shard).anyMatch(log -> !namesCopiesOf(shard, log));
+    }
+
+    /** Whether its move is to keep a silent copy that its leader has given up, in a `recover` that the catalog never heard of. */
+    private boolean movesToGivenUpCopy(Shard shard) {
+        return shard.moving()
+                && leader(shard.id()).isPresent()
+                && logsThatCount(shard)
+                        .anyMatch(log -> shard.target().stream()
+                                .anyMatch(server -> shard.copies().contains(server)
+                                        && !answered(server)
+                                        && !log.members().contains(server)));
     }
 
     /** The servers whose copies gather chunks, if the shard's leader can commit nothing without them. */
@@ -436,7 +449,8 @@ final class Census {
                             ? "`recover --all`, if the servers that do not answer are gone for good"
                             : "a restart of " + String.join(" or ", stuck)
                                     + ", whose process is there but stands still");
-        } else if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
+        } else if (movesToGivenUpCopy(shard)
+                || (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies()))) {
             needs.add("`recover`, if this lasts, since a log of it is from when it had other copies");
         }
         if (shard.moving()) {

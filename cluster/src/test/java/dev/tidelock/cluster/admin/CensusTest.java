@@ -42,6 +42,20 @@ class CensusTest {
     }
 
     @Test
+    void aRepeatRecordsARecoveryWhoseShardHasBegunToMoveOntoTheCopyThatWasGivenUp() {
+        Shard moving = SHARD.movingTo(List.of("s0", "s3", "s4"));
+        Catalog catalog = Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(moving));
+        List<String> survivors = List.of("s0", "s1");
+        var recovered =
+                new Census(catalog, Map.of("s0", survey(true, survivors, 1), "s1", survey(false, survivors, 1)));
+        var untouched = new Census(catalog, Map.of("s0", survey(true, NEW, 1), "s1", survey(false, NEW, 1)));
+
+        assertThat(RecoveryPlan.isNeeded(moving, recovered)).isTrue();
+        assertThat(RecoveryPlan.of(moving, recovered).way()).isEqualTo(RecoveryPlan.Way.RECORD);
+        assertThat(RecoveryPlan.isNeeded(moving, untouched)).isFalse();
+    }
+
+    @Test
     void aMovingShardIsShortOfNoCopyWhileItsOldOnesAnswer() {
         Catalog moving = Catalogs.edited(Catalogs.crowd(4), edit -> {
             edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD));

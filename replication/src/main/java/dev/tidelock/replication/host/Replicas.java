@@ -29,6 +29,9 @@ import java.util.regex.Pattern;
 public final class Replicas implements Replication {
     private static final Pattern GROUP_ID = Pattern.compile("[a-zA-Z][a-zA-Z0-9_-]{0,99}");
 
+    /** The folder of a copy that is being deleted. No group has such an id. */
+    private static final String DOOMED = ".deleted";
+
     private final ReplicaEnvironment environment;
     private final OwnWitness ownWitness;
     private final Disk disk;
@@ -54,6 +57,7 @@ public final class Replicas implements Replication {
         this.directory = directory;
         this.options = options;
         disk.ensureDirectory(directory);
+        disk.delete(directory.resolve(DOOMED));
         GroupSender.channels().forEach(channel -> environment.messenger().onMessage(channel, this::route));
         environment.messenger().onPeerLost(_ -> running.values().forEach(Replica::tick));
     }
@@ -181,8 +185,14 @@ public final class Replicas implements Replication {
     public void destroyGroup(String groupId) {
         Path folder = folder(groupId);
         stop(groupId);
+        // Half a folder would pass for a damaged copy, which may hold what the others lack.
+        Path doomed = directory.resolve(DOOMED);
         try {
-            disk.delete(folder);
+            disk.delete(doomed);
+            if (disk.kind(folder) != Disk.Kind.NOTHING) {
+                disk.move(folder, doomed);
+                disk.delete(doomed);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -41,8 +41,8 @@ final class RaftLog {
     private long unsavedBytes;
 
     /**
-     * An operator's list of survivors, which holds until a leader after {@link #forcedInTerm} logs it. A survivor that the
-     * operator has yet to reach may lead first, and log the old members.
+     * An operator's list of survivors, which holds until a leader after {@link #forcedInTerm} logs it, or changes the members.
+     * A survivor that the operator has yet to reach may lead first, and log the old members.
      */
     private @Nullable Members forced;
 
@@ -195,10 +195,11 @@ final class RaftLog {
             }
             if (entry.membership()) {
                 Members listed = Members.ofPayload(entry.payload());
+                boolean changed = !listed.equals(members.lastEntry().getValue());
                 members.put(entry.index(), listed);
                 Mark.of(entry, listed).ifPresent(this::keep);
                 onMembers.accept(listed);
-                if (entry.term() > forcedInTerm && listed.equals(forced)) {
+                if (entry.term() > forcedInTerm && (changed || listed.equals(forced))) {
                     forcedUntilIndex = Math.min(forcedUntilIndex, entry.index());
                 }
             }

@@ -1,13 +1,13 @@
 package dev.tidelock.cluster.shard.backup;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Monitor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.StateMachine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,17 +44,13 @@ final class ChunkStream {
         static final Batch END = new Batch(List.of(), List.of());
     }
 
-    private final Monitor monitor = new Monitor();
-
-    // Guarded by the monitor.
+    // Guarded by this.
+    private CountDownLatch nextChange = new CountDownLatch(1);
     private Batch batch = Batch.END;
     private Deadline readerGone = Deadline.after(PATIENCE);
     private long offered = -1;
     private long asked;
     private @Nullable String failure;
-
-    private final Monitor.Guard hasDemand = monitor.newGuard(() -> asked > offered || failure != null);
-    private final Monitor.Guard hasAnswer = monitor.newGuard(() -> asked == offered || failure != null);
 
     /** Returns when all has been read, or the reader has gone. */
     void write(StateMachine.Snapshot state, List<String> backlog) {
@@ -82,54 +81,68 @@ final class ChunkStream {
         return new Backup.Batch(read.chunks().stream().map(Chunk::name).toList(), contents, read.backlog());
     }
 
-    void abandon(String reason) {
-        monitor.enter();
-        try {
-            failure = reason;
-            batch = Batch.END;
-        } finally {
-            monitor.leave();
-        }
+    synchronized void abandon(String reason) {
+        failure = reason;
+        batch = Batch.END;
+        noteChange();
     }
 
     private Batch await(long number) {
-        monitor.enter();
-        try {
-            readerGone = Deadline.after(PATIENCE);
+        Deadline deadline = Deadline.after(PATIENCE);
+        synchronized (this) {
+            readerGone = deadline;
             if (number == offered + 1) {
                 asked = number;
+                noteChange();
             }
-            if (!monitor.waitFor(hasAnswer, PATIENCE) || failure != null || number != offered) {
+        }
+        waitUntil(() -> asked == offered, () -> deadline);
+        synchronized (this) {
+            if (failure != null || number != offered) {
                 throw new ClusterException(
                         ClusterException.Kind.NOT_FOUND,
                         "batch " + number + " of the capture cannot be read: "
                                 + Objects.requireNonNullElse(failure, "it is at batch " + offered));
             }
             return batch;
-        } catch (InterruptedException e) {
-            throw Waiting.interrupted();
-        } finally {
-            monitor.leave();
         }
     }
 
     private void offer(Batch next) throws IOException {
-        monitor.enter();
-        try {
-            boolean demanded;
-            do {
-                demanded = monitor.waitFor(hasDemand, readerGone.left());
-            } while (!demanded && !readerGone.passed());
-            if (!demanded || failure != null) {
+        waitUntil(() -> asked > offered, () -> readerGone);
+        synchronized (this) {
+            if (asked <= offered || failure != null) {
                 throw new IOException("its reader has stayed away");
             }
             batch = next;
             offered++;
-        } catch (InterruptedException e) {
-            throw Waiting.interrupted();
-        } finally {
-            monitor.leave();
+            noteChange();
         }
+    }
+
+    /** Or until a failure, or the deadline. Both arguments are asked under the lock. */
+    private void waitUntil(BooleanSupplier holds, Supplier<Deadline> deadline) {
+        while (true) {
+            CountDownLatch change;
+            Duration left;
+            synchronized (this) {
+                if (holds.getAsBoolean() || failure != null || deadline.get().passed()) {
+                    return;
+                }
+                change = nextChange;
+                left = deadline.get().left();
+            }
+            try {
+                var _ = Time.await(change, left);
+            } catch (InterruptedException e) {
+                throw Waiting.interrupted();
+            }
+        }
+    }
+
+    private void noteChange() {
+        nextChange.countDown();
+        nextChange = new CountDownLatch(1);
     }
 
     private final class Chunker extends OutputStream {

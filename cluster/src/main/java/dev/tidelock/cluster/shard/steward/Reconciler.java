@@ -192,14 +192,16 @@ public final class Reconciler implements AutoCloseable {
         if (!sealed && choresDue) {
             seal();
         }
+        boolean assigns = news || (choresDue && copies.anyFailed());
+        if (assigns && confirmed) {
+            // Before the view is saved: a server that starts with a copy which its view lacks must keep it for good.
+            copies.destroyUnassigned(catalog);
+            reportForgotten(catalog);
+        }
         if (saves.isDue(catalog, !copies.stored().isEmpty())) {
             save(catalog);
         }
-        if (news || (choresDue && copies.anyFailed())) {
-            if (confirmed) {
-                copies.destroyUnassigned(catalog);
-                reportForgotten(catalog);
-            }
+        if (assigns) {
             copies.noteAssigned(catalog);
             copies.startAssigned(catalog, confirmed);
             copies.shareHeap();
@@ -318,6 +320,13 @@ public final class Reconciler implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
         demotions.close();
         handovers.handOverAll(view.get());
-        save(view.get());
+        working.run(() -> {
+            boolean confirmed = view.confirmed();
+            Catalog catalog = view.get();
+            if (confirmed && joined && !retired) {
+                copies.destroyUnassigned(catalog);
+            }
+            save(catalog);
+        });
     }
 }

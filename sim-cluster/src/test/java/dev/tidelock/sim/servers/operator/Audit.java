@@ -45,8 +45,11 @@ final class Audit {
     }
 
     void deployIfStopped() {
-        if (stage.status().require("status").connectors().stream()
-                .noneMatch(connector -> connector.name().equals(tenant.name))) {
+        Status.Reply status = stage.status().require("status");
+        if (status.unconfirmed()) {
+            status = new Healing(stage).run();
+        }
+        if (status.connectors().stream().noneMatch(connector -> connector.name().equals(tenant.name))) {
             deployFreely();
         }
     }

@@ -2,6 +2,7 @@ package dev.tidelock.sim.servers.operator;
 
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 
+import com.google.common.base.Splitter;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.SetAside;
@@ -24,6 +25,7 @@ final class Healing {
 
     private static final Pattern NAMED_RECOVERY = Pattern.compile("`recover --shard (\\d+) --from");
 
+    private static final Pattern MISSING_SERVERS = Pattern.compile("Start (.+) with the same seeds");
     private static final Pattern AWAITED_SERVER = Pattern.compile("waits for (\\w+) to say how far the log goes");
     static final Membership.Recover RECOVER_ALL = new Membership.Recover(null, null, true, true, null);
 
@@ -51,7 +53,10 @@ final class Healing {
             world.trace("troubles: " + troubles);
             World.require(
                     world.clock.nanos() - beganNanos < PATIENCE_NANOS, "the cluster does not settle: " + troubles);
-            if (answer.reply().isPresent() && stage.busy == 0) {
+            if (answer.reply()
+                            .filter(status -> status.catalog().leader() != null)
+                            .isPresent()
+                    && stage.busy == 0) {
                 putServersInOrder(answer.reply().get());
             }
             if (stage.disaster != null && world.clock.nanos() - actedNanos > STEADY_NANOS) {
@@ -140,7 +145,7 @@ final class Healing {
             stage.desk.ask(request.toString(), admin -> admin.dismiss(request));
         }
         if (advice.contains("`adopt`")) {
-            stage.desk.ask("adopt", admin -> admin.adopt(new Membership.Adopt(true)));
+            adopt();
         } else if (advice.contains("`recover")) {
             Matcher named = NAMED_RECOVERY.matcher(recover(RECOVER_ALL));
             if (named.find()) {
@@ -160,6 +165,17 @@ final class Healing {
                     family.undeploy(Division.WHOLE, true, false);
                 }
             }
+        }
+    }
+
+    private void adopt() {
+        var answer = stage.desk.ask("adopt", admin -> admin.adopt(new Membership.Adopt(true)));
+        Matcher missing = MISSING_SERVERS.matcher(answer.toString());
+        if (missing.find()) {
+            Splitter.on(", ")
+                    .splitToStream(missing.group(1))
+                    .filter(id -> stage.cluster.named(id).isEmpty())
+                    .forEach(stage.cluster::add);
         }
     }
 

@@ -4,7 +4,10 @@ import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.sim.servers.world.Machine;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +62,34 @@ class ScenarioTest {
             assertThat(recover.get()).containsExactly(tenant.name);
             tenant.undeploy(false, false).require("undeploy");
             assertThat(recover.get()).containsExactly(tenant.name);
+        });
+    }
+
+    @Test
+    void anInterruptedDeletionLeavesNoHalfCopyToRaiseAnAlarm() {
+        Scenario.play(stage -> {
+            new Audit(stage, stage.tenants.getFirst()).deployFreely();
+            stage.cluster.add();
+            var _ = new Healing(stage).run();
+            Machine drained = stage.cluster.named("a1").orElseThrow();
+            List<Path> kept = new ArrayList<>();
+            drained.disk.inject(call -> call.operation() == FakeDisk.Operation.REMOVE
+                            && call.path().endsWith("log")
+                            && kept.add(call.path())
+                    ? FakeDisk.Fault.ERROR
+                    : FakeDisk.Fault.NONE);
+            var _ = stage.desk.ask("drain", admin -> admin.drain(new Membership.Drain(drained.id, false)));
+            stage.world.sleep(5 * SECOND);
+            assertThat(drained.names(Machine.DATA.resolve("groups")))
+                    .filteredOn(folder -> folder.getFileName().toString().startsWith("shard-"))
+                    .allMatch(
+                            folder -> !drained.names(folder.resolve("data/log")).isEmpty(), "is whole");
+            drained.stop();
+            drained.start();
+            stage.world.sleep(5 * SECOND);
+
+            assertThat(kept).isNotEmpty();
+            assertThat(new Healing(stage).run().setAside()).isEmpty();
         });
     }
 

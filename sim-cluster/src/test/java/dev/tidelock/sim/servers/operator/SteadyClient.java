@@ -70,12 +70,18 @@ abstract class SteadyClient {
                 timeout);
     }
 
-    /** Returns the offset of a seek. After one that is refused it resumes plainly, which keeps out any late try. */
+    /**
+     * Returns the offset of a seek. After one that is refused it resumes plainly. That, and naming the generation which a seek replaces,
+     * keeps out any late try.
+     */
     @CanIgnoreReturnValue
     long resume(Open.Builder open) {
         mayHaveSought = false;
+        open.setPort(port).setClient(name).setProtocol(1).setResume(true).setGeneration(stage.nextNumber() + 1);
+        if (open.hasSeek()) {
+            open.setFollows(generation);
+        }
         for (int tries = 0; tries < MOST_TRIES; tries++, world.rest(300)) {
-            open.setPort(port).setClient(name).setProtocol(1).setResume(true).setGeneration(stage.nextNumber() + 1);
             CompletableFuture<Response> answer =
                     Client.send(stage, Request.newBuilder().setOpen(open).build(), SILENCE);
             if (Waiting.done(answer, SILENCE.multipliedBy(2)) && answer.state() == Future.State.SUCCESS) {

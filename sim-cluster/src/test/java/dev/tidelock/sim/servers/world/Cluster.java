@@ -37,8 +37,14 @@ public final class Cluster {
     }
 
     public Machine add() {
-        var machine = new Machine(world, this, SITES.get(made % SITES.size()) + (1 + made / SITES.size()), newestLevel);
+        String id = SITES.get(made % SITES.size()) + (1 + made / SITES.size());
         made++;
+        return add(id);
+    }
+
+    /** With an empty disk. */
+    public Machine add(String id) {
+        var machine = new Machine(world, this, id, newestLevel);
         machines.add(machine);
         machine.start();
         return machine;

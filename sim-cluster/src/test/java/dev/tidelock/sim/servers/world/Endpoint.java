@@ -60,7 +60,7 @@ final class Endpoint implements Transport, Loop {
         this.program = program;
         loop = new Lane(program, "loop");
         id = options.serverId();
-        address = Objects.requireNonNull(options.advertisedAddress());
+        address = Objects.requireNonNullElse(options.advertisedAddress(), id + ":0");
         clusterId = options.clusterId();
         levels = options.levels();
         network.listen(this);

@@ -5,7 +5,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the simulator needs of the JDK's insides. The flags in {@code jvm.options} open them. */
@@ -15,7 +14,6 @@ final class Jdk {
 
     private static final MethodHandle NEW_VIRTUAL_THREAD;
     private static final Field THREAD_ID;
-    private static final Field TIMEOUT_TASK;
     private static final AtomicLong THREADS = new AtomicLong();
 
     static {
@@ -32,8 +30,6 @@ final class Jdk {
                             Thread.class, Executor.class, String.class, int.class, Runnable.class));
             THREAD_ID = Thread.class.getDeclaredField("tid");
             THREAD_ID.setAccessible(true);
-            TIMEOUT_TASK = type.getDeclaredField("timeoutTask");
-            TIMEOUT_TASK.setAccessible(true);
             fixSalt();
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this JDK differs from the one that the simulator was written for", e);
@@ -55,17 +51,6 @@ final class Jdk {
             THREAD_ID.setLong(thread, ((THREADS.incrementAndGet() + FIRST_ID) << Integer.SIZE) | hashCode);
             return thread;
         } catch (Throwable e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    /** Ends the real timer of a virtual thread that waits, which would keep the thread from the collector. */
-    static void cancelTimeout(Thread thread) {
-        try {
-            if (TIMEOUT_TASK.get(thread) instanceof Future<?> task) {
-                task.cancel(false);
-            }
-        } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }
     }

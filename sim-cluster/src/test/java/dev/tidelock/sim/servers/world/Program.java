@@ -158,9 +158,6 @@ public final class Program extends Environment {
                 next.run();
             }
             world.running = null;
-            if (thread.getState() == Thread.State.TIMED_WAITING) {
-                world.withRealTimers.add(thread);
-            }
         }
 
         /** A thread that has only yielded, or has met another run at a library's monitor, goes on as if it had never stopped. */

@@ -6,7 +6,6 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.sim.cluster.Clock;
 import dev.tidelock.sim.machine.Dice;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,9 +27,6 @@ public final class World extends Dice {
 
     final Thread carrier = Thread.currentThread();
     Program.@Nullable Fibre running;
-
-    /** Such as those that close an executor, which waits for a day at a time. */
-    final List<Thread> withRealTimers = new ArrayList<>();
 
     private final boolean tracing;
 
@@ -65,7 +61,6 @@ public final class World extends Dice {
         } catch (AssertionError | RuntimeException e) {
             fail(e);
         }
-        withRealTimers.forEach(Jdk::cancelTimeout);
         return failure;
     }
 
