@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Patience;
@@ -33,10 +34,14 @@ final class AbsentRivals {
 
         final BooleanSupplier isExpected;
 
+        /** Finds {@link #couldUse}. That may list every step of the region, and most rivals are back before any step is in question. */
+        final BiFunction<View, Patience, Predicate<LiveEnd>> findPartners;
+
         @Nullable
         Predicate<LiveEnd> couldUse;
 
-        Rival(@Nullable LiveEnd port, LongSupplier since, BooleanSupplier isExpected) {
+        Rival(@Nullable LiveEnd port, LongSupplier since, BooleanSupplier isExpected, BiFunction<View, Patience, Predicate<LiveEnd>> findPartners) {
+            this.findPartners = findPartners;
             this.port = port;
             this.since = since;
             this.isExpected = isExpected;
@@ -61,7 +66,7 @@ final class AbsentRivals {
     }
 
     void expectRepeat(LiveEnd port, LongSupplier since, BooleanSupplier isExpected) {
-        rivals.add(new Rival(port, since, isExpected));
+        rivals.add(new Rival(port, since, isExpected, (view, limit) -> partners(view, port, port.viewIndex, limit)));
     }
 
     /** Whether a repeat is expected whose rivals another fragment or a fold chooses among. */
@@ -76,15 +81,15 @@ final class AbsentRivals {
 
     /** To be called before a view is discarded, since the subtree has other pieces now. */
     void notePieces(View old) {
-        Patience limit = new WorkLimit(old);
         for (int index = 0; index < old.size(); index++) {
             LiveEnd end = old.end(index);
+            int oldIndex = index;
             if (end.kind().port() && negotiation.piece(end.piece.shard()) == null) {
                 end.lanes().stream()
                         .filter(lane -> lane.limit() > lane.position())
                         .mapToLong(lane -> lane.since)
                         .min()
-                        .ifPresent(since -> expectFragment(end, since, end.piece.route, partners(old, end, limit)));
+                        .ifPresent(since -> expectFragment(end, since, end.piece.route, (_, limit) -> partners(old, end, oldIndex, limit)));
             }
         }
         rivals.stream()
@@ -102,7 +107,7 @@ final class AbsentRivals {
                         null,
                         Long.MIN_VALUE,
                         before.subList(depth, before.size()).reversed(),
-                        wanted::contains);
+                        (_, _) -> wanted::contains);
             }
         }
     }
@@ -123,7 +128,7 @@ final class AbsentRivals {
         for (Rival rival : rivals) {
             if (lane != null && rival.precedes(lane)) {
                 if (rival.couldUse == null) {
-                    rival.couldUse = partners(view, requireNonNull(rival.port), limit);
+                    rival.couldUse = rival.findPartners.apply(view, limit);
                 }
                 if (IntStream.range(0, step.uses())
                         .map(step::end)
@@ -137,14 +142,14 @@ final class AbsentRivals {
     }
 
     /** @param route from this fragment to the lost one */
-    private void expectFragment(@Nullable LiveEnd port, long since, List<Integer> route, Predicate<LiveEnd> couldUse) {
+    private void expectFragment(@Nullable LiveEnd port, long since, List<Integer> route, BiFunction<View, Patience, Predicate<LiveEnd>> findPartners) {
         long lostNanos = region.context.nowNanos;
         Rival rival = new Rival(
                 port,
                 () -> since,
                 () -> region.context.nowNanos - lostNanos < LostFragments.PATIENCE_NANOS
-                        && (isMending(route) || (port != null && isInDoubt(port))));
-        rival.couldUse = couldUse;
+                        && (isMending(route) || (port != null && isInDoubt(port))),
+                findPartners);
         rivals.add(rival);
         region.context.timers.after(LostFragments.PATIENCE_NANOS, region::schedule);
     }
@@ -169,16 +174,16 @@ final class AbsentRivals {
     }
 
     /** The ends of all steps that the port could have, whatever the items. Where those are too many to list, any end may be one. */
-    private static Predicate<LiveEnd> partners(View view, LiveEnd port, Patience limit) {
+    private static Predicate<LiveEnd> partners(View view, LiveEnd port, int index, Patience limit) {
         Set<LiveEnd> ends = new HashSet<>(List.of(port));
         try {
-            if (port.viewIndex >= 0) {
+            if (index >= 0) {
                 var _ = view.scope
                         .prospects()
                         .given(Ends.IDLE, _ -> true, limit)
-                        .candidate(port.viewIndex, step -> {
+                        .candidate(index, step -> {
                             step.ends().forEach(end -> ends.add(view.end(end)));
-                            return false;
+                            return ends.size() == view.size();
                         });
             }
             return ends::contains;
