@@ -1,8 +1,5 @@
 package dev.tidelock.engine.negotiate;
 
-import java.util.function.BiFunction;
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Step;
@@ -14,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -40,7 +38,11 @@ final class AbsentRivals {
         @Nullable
         Predicate<LiveEnd> couldUse;
 
-        Rival(@Nullable LiveEnd port, LongSupplier since, BooleanSupplier isExpected, BiFunction<View, Patience, Predicate<LiveEnd>> findPartners) {
+        Rival(
+                @Nullable LiveEnd port,
+                LongSupplier since,
+                BooleanSupplier isExpected,
+                BiFunction<View, Patience, Predicate<LiveEnd>> findPartners) {
             this.findPartners = findPartners;
             this.port = port;
             this.since = since;
@@ -89,7 +91,8 @@ final class AbsentRivals {
                         .filter(lane -> lane.limit() > lane.position())
                         .mapToLong(lane -> lane.since)
                         .min()
-                        .ifPresent(since -> expectFragment(end, since, end.piece.route, (_, limit) -> partners(old, end, oldIndex, limit)));
+                        .ifPresent(since -> expectFragment(
+                                end, since, end.piece.route, (_, limit) -> partners(old, end, oldIndex, limit)));
             }
         }
         rivals.stream()
@@ -142,7 +145,11 @@ final class AbsentRivals {
     }
 
     /** @param route from this fragment to the lost one */
-    private void expectFragment(@Nullable LiveEnd port, long since, List<Integer> route, BiFunction<View, Patience, Predicate<LiveEnd>> findPartners) {
+    private void expectFragment(
+            @Nullable LiveEnd port,
+            long since,
+            List<Integer> route,
+            BiFunction<View, Patience, Predicate<LiveEnd>> findPartners) {
         long lostNanos = region.context.nowNanos;
         Rival rival = new Rival(
                 port,

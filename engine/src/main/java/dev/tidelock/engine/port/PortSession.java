@@ -191,7 +191,10 @@ public final class PortSession implements Session {
             // A new session numbers its operations from what it is told.
             catchingUp = true;
             opened.whenCaughtUp(this::endCatchingUp);
-        } else if (opening.kind().isStream() && !port.canBeReason() && opened.part.isSaved()) {
+        } else if (opening.kind().isStream()
+                && !port.canBeReason()
+                && port.cursors() == null
+                && opened.part.isSaved()) {
             // It goes on from an earlier stream, and hears nothing that could be taken back. So its repeats need not
             // wait for a commit.
             announce(port, message -> context.closing.add(() -> tellNow(message)));
