@@ -70,6 +70,7 @@ public final class ConnectorCheck {
         }
         checkServedPorts(connector);
         StampedPorts.check(connector);
+        Pickers.check(connector);
         return check.expressions.stream()
                 .mapToLong(expression -> Expressions.heapBytes(expression.text()))
                 .sum();
@@ -137,6 +138,7 @@ public final class ConnectorCheck {
                 inputs == join.inputs() && inputs >= 1 && inputs <= ConnectorLimits.JOIN_INPUTS && outputs == 2;
             case Primitive.Jobs _ -> inputs == 2 && outputs == 3;
             case Primitive.Mailbox _ -> inputs == 1 && outputs == 2;
+            case Primitive.Pool _ -> inputs == 2 && outputs == 1;
             case Primitive.InletCheck _, Primitive.ResultCheck _ -> false;
             default -> inputs == 1 && outputs == 1;
         };
@@ -163,6 +165,11 @@ public final class ConnectorCheck {
                         !"".equals(mailbox.key()) && mailbox.places() >= 1,
                         "a mailbox needs an expression and a place");
                 checkKeyed(mailbox, mailbox.millis());
+            }
+            case Primitive.Bag bag -> checkKeyed(bag, 0);
+            case Primitive.Pool pool -> {
+                require(!"".equals(pool.key()), "a pool needs an id");
+                checkKeyed(pool, 0);
             }
             case Primitive.Rules rules -> checkRules(rules, inputs, outputs);
             default -> {}
@@ -214,6 +221,10 @@ public final class ConnectorCheck {
                 checkTerm(equal.right(), scope, depth + 1);
             }
             case Guard.Not not -> whole(not.guards(), "guards").forEach(inner -> checkGuard(inner, scope, depth + 1));
+            case Guard.Fits fits -> {
+                require(depth == 1, Pickers.ONLY_POOLS);
+                checkExpression(fits.expression(), Guard.Fits.VARIABLES);
+            }
         }
     }
 

@@ -125,6 +125,7 @@ public final class Separability {
                     Primitive.Filter _,
                     Primitive.Router _,
                     Primitive.PriorityMerger _,
+                    Primitive.Bag _,
                     Primitive.Delay _ -> Stream.empty();
             case Primitive.Fifo fifo when fifo.initial().isEmpty() -> Stream.empty();
             case Primitive.Rules automaton ->
@@ -148,6 +149,8 @@ public final class Separability {
             case Primitive.Rules automaton
             when !automaton.cells().isEmpty() -> Optional.of("each partition would have its own cell" + at);
             case Primitive.Join join -> unlessKeyedAlike(join, channel.inputs());
+            case Primitive.Pool pool ->
+                Optional.of("a request would meet only its own partition's items of " + pool.source());
             case Primitive.Jobs jobs
             when !jobs.key().isEmpty() ->
                 unlessKeyedAlike(jobs, List.of(channel.inputs().get(Primitive.Jobs.IN)));

@@ -27,7 +27,13 @@ public final class StateNames {
     }
 
     public String buffer(Channel keyed) {
-        return buffer(keyed.inputs().getFirst(), keyed.outputs().getFirst());
+        int output = keyed.outputs().getFirst();
+        // A pool's own output is hidden before its picker.
+        return buffer(
+                keyed.inputs().getFirst(),
+                keyed.primitive() instanceof Primitive.Pool
+                        ? wiring.channel(wiring.soleReader(output)).outputs().getFirst()
+                        : output);
     }
 
     public String cell(Channel channel, Primitive.Cell cell) {

@@ -30,6 +30,7 @@ public final class Terms {
         return switch (guard) {
             case Guard.Equal equal -> union(Stream.of(read(equal.left()), read(equal.right())));
             case Guard.Not not -> union(not.guards().stream().map(Terms::read));
+            case Guard.Fits fits -> Set.copyOf(fits.arguments());
         };
     }
 
@@ -56,6 +57,7 @@ public final class Terms {
         return switch (guard) {
             case Guard.Equal equal -> Stream.of(equal.left(), equal.right());
             case Guard.Not not -> not.guards().stream().flatMap(Terms::terms);
+            case Guard.Fits fits -> fits.arguments().stream();
         };
     }
 

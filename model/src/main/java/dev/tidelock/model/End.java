@@ -1,5 +1,6 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lossy for a sink: a lossy channel has been folded into it, so it drops an item for which it has no room
  * @param initial for a cell: its first content
  * @param stamps for a put port: it gives its items {@link Stamped}
+ * @param turn for the output of a bag or pool, its {@linkplain Racks#turns turn}; otherwise 0
  */
 public record End(
         Kind kind,
@@ -19,15 +21,22 @@ public record End(
         int node,
         boolean lossy,
         @Nullable Value initial,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stamps) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stamps,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int turn) {
     public static final int NO_NODE = -1;
 
     public End(Kind kind, String name, int node, boolean lossy, @Nullable Value initial) {
-        this(kind, name, node, lossy, initial, false);
+        this(kind, name, node, lossy, initial, false, 0);
     }
 
     public End at(int otherNode) {
-        return new End(kind, name, otherNode, lossy, initial, stamps);
+        return new End(kind, name, otherNode, lossy, initial, stamps, turn);
+    }
+
+    /** Whether it gives the oldest item that can flow. */
+    @JsonIgnore
+    public boolean isRack() {
+        return turn > 0;
     }
 
     /** Ports and buffers give sources and sinks. */

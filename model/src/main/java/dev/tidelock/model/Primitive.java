@@ -1,5 +1,6 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,9 +77,15 @@ public sealed interface Primitive {
             return false;
         }
 
+        /** Whether its first output gives the oldest item that can flow, and not just the oldest. Such a buffer is a <i>rack</i>. */
+        @JsonIgnore
+        default boolean isRack() {
+            return false;
+        }
+
         /** Whether an item may fail at one of its inputs. */
         default boolean checksItems() {
-            return !(this instanceof Delay || this instanceof Log);
+            return !(this instanceof Delay || this instanceof Log || this instanceof Bag);
         }
 
         /** As it is written in Treo, without its nodes. */
@@ -220,6 +227,86 @@ public sealed interface Primitive {
         @Override
         public String source() {
             return "mailbox<\"%s\", \"%s\", %s>".formatted(key, Times.format(millis), places);
+        }
+    }
+
+    /** A fifo that gives its oldest item that can flow. */
+    record Bag(int capacity) implements Keyed {
+        @Override
+        public int level() {
+            return 3;
+        }
+
+        @Override
+        public boolean isRack() {
+            return true;
+        }
+
+        @Override
+        public List<String> inputNames() {
+            return List.of("a");
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("b");
+        }
+
+        @Override
+        public String source() {
+            return "bag<%s>".formatted(capacity);
+        }
+    }
+
+    /**
+     * The items of a pool, which differ in their keys. It gives the oldest that can flow, like a bag. Only its {@link #picker} reads its
+     * output, and together the two channels are Treo's {@code pool}.
+     */
+    record Pool(String key, String fits, int capacity) implements Keyed {
+        public static final int ADD = 0;
+        public static final int REMOVE = 1;
+
+        /** The inputs of its picker. */
+        public static final int ASK = 0;
+
+        public static final int HELD = 1;
+
+        /** Gives the pool's item, if that fits the asking one. */
+        public Rules picker() {
+            var got = new Rule.Assignment(0, new Term.Input(HELD));
+            return new Rules(
+                    List.of(),
+                    List.of(new Rule(List.of(ASK, HELD), List.of(got), List.of(new Guard.Fits(fits)), List.of())));
+        }
+
+        @Override
+        public int level() {
+            return 3;
+        }
+
+        @Override
+        public boolean isRack() {
+            return true;
+        }
+
+        @Override
+        public List<String> inputNames() {
+            return List.of("add", "remove");
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("got");
+        }
+
+        @Override
+        public boolean counts(int end) {
+            return end != REMOVE;
+        }
+
+        @Override
+        public String source() {
+            return "pool<\"%s\", \"%s\", %s>".formatted(key, fits, capacity);
         }
     }
 

@@ -47,8 +47,23 @@ final class Atoms {
     }
 
     private void addChannel(Primitive primitive, Instance instance) {
-        net.addChannel(primitive, instance);
+        if (primitive instanceof Primitive.Pool pool) {
+            addPool(pool, instance);
+        } else {
+            net.addChannel(primitive, instance, nodes(instance, "?"), nodes(instance, "!"));
+        }
         budget.channelMade();
+    }
+
+    private void addPool(Primitive.Pool pool, Instance instance) {
+        Net.Node held = instance.node("held");
+        instance.node("got").shareType(instance.node("add"), instance.use);
+        net.addChannel(pool, instance, List.of(instance.node("add"), instance.node("remove")), List.of(held));
+        net.addChannel(pool.picker(), instance, List.of(instance.node("ask"), held), nodes(instance, "!"));
+    }
+
+    private static List<Net.Node> nodes(Instance instance, String mark) {
+        return instance.marked(mark).stream().map(Instance.Boundary::node).toList();
     }
 
     private static boolean isService(PartContext part) {

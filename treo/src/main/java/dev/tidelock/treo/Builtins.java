@@ -3,6 +3,7 @@ package dev.tidelock.treo;
 import com.google.common.base.Ascii;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Expectations;
+import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Times;
 import java.util.List;
@@ -35,6 +36,12 @@ final class Builtins {
             case "jobs" -> jobs(instance, cel);
             case "mailbox" ->
                 new Primitive.Mailbox(expression(instance, "to", cel), millis(instance, "time", 0), places(instance));
+            case "bag" -> new Primitive.Bag(places(instance));
+            case "pool" ->
+                new Primitive.Pool(
+                        expression(instance, "id", cel),
+                        cel.check(text(instance, "fits"), Guard.Fits.VARIABLES, use),
+                        places(instance));
             case "fifofull" ->
                 new Primitive.Fifo(1, List.of(argument(instance, "v").toItem(use)));
             default -> throw new IllegalStateException("no primitive " + instance.component.name());
@@ -43,6 +50,7 @@ final class Builtins {
                         || primitive instanceof Primitive.Stamp
                         || primitive instanceof Primitive.Join
                         || primitive instanceof Primitive.Log
+                        || primitive instanceof Primitive.Pool
                         || primitive instanceof Primitive.Jobs)
                 && !instance.marked("?").isEmpty()
                 && !instance.marked("!").isEmpty()) {

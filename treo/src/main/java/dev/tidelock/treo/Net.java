@@ -79,21 +79,17 @@ final class Net {
         return channels.size();
     }
 
-    void addChannel(Primitive primitive, Instance instance) {
+    void addChannel(Primitive primitive, Instance instance, List<Node> inputs, List<Node> outputs) {
         limitChannels(channels.size() + 1L, instance.use);
-        List<Integer> inputs = new ArrayList<>();
-        List<Integer> outputs = new ArrayList<>();
-        for (Instance.Boundary end : instance.boundary) {
-            boolean input = end.mark().equals("?");
-            if (input) {
-                end.node().lastReader = channels.size();
-            } else {
-                end.node().lastWriter = channels.size();
-            }
-            (input ? inputs : outputs).add(index(end.node(), instance));
-        }
+        instance.boundary.forEach(end -> index(end.node(), instance));
+        inputs.forEach(node -> node.lastReader = channels.size());
+        outputs.forEach(node -> node.lastWriter = channels.size());
         String origin = origins.computeIfAbsent(instance.use, use -> Fault.position(use.getStart()));
-        channels.add(new Channel(primitive, List.copyOf(inputs), List.copyOf(outputs), origin));
+        channels.add(new Channel(primitive, indexes(inputs, instance), indexes(outputs, instance), origin));
+    }
+
+    private List<Integer> indexes(List<Node> nodes, Instance user) {
+        return nodes.stream().map(node -> index(node, user)).toList();
     }
 
     /** The instance stands for an outside service, which puts where the instance writes and takes where it reads. */

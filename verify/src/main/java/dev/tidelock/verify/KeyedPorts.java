@@ -25,6 +25,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
         for (int channel = 0; channel < wiring.channelCount(); channel++) {
             if (wiring.primitive(channel) instanceof Primitive.Keyed definition
                     && !definition.servesByName()
+                    && !definition.isRack()
                     && !isBehindStamp(wiring, channel)) {
                 KeyedPorts ports = new KeyedPorts(definition, ArrayListMultimap.create(), new TreeMap<>());
                 int[] inputs = wiring.inputs(channel);
@@ -53,7 +54,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
     /** Each of these sets of outputs gives an item once, if later attempts at a job are left out. */
     List<List<Integer>> exits() {
         return switch (definition) {
-            case Primitive.Delay _, Primitive.Log _ -> List.of(List.of(0));
+            case Primitive.Delay _, Primitive.Log _, Primitive.Bag _, Primitive.Pool _ -> List.of(List.of(0));
             case Primitive.Join _, Primitive.Mailbox _ -> List.of(List.of(0, 1));
             case Primitive.Jobs _ -> List.of(List.of(0), List.of(1, 2));
         };
@@ -61,6 +62,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
 
     long millis() {
         return switch (definition) {
+            case Primitive.Bag _, Primitive.Pool _ -> 0;
             case Primitive.Delay delay -> delay.millis();
             case Primitive.Log log -> log.millis();
             case Primitive.Join join -> join.millis();

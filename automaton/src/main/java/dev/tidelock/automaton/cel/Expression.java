@@ -120,6 +120,11 @@ public final class Expression {
         return check != null && check.selective ? check.keys : null;
     }
 
+    /** Null unless it checks for a pool, which fails on an item whose id it holds. */
+    public @Nullable Keys poolIds() {
+        return check != null && check.distinct ? check.keys : null;
+    }
+
     /** The expression that looks into the item: this one, or the key that it checks. */
     public Expression probe() {
         return check == null || check.keys == null ? this : check.keys.expression;
@@ -131,11 +136,6 @@ public final class Expression {
 
     boolean mayExceedJson() {
         return mayExceedJson;
-    }
-
-    /** Equalities between arguments that must all hold for the result to be true. */
-    public List<Equality> equalities() {
-        return Equality.in(syntax, variables);
     }
 
     public CelExpr syntax() {
@@ -183,15 +183,19 @@ public final class Expression {
         try {
             effort.read(item);
             Boolean plain = leading.apply(item);
-            if ((plain == null ? evaluate(effort, item) : plain) instanceof Boolean truth) {
-                return truth;
-            }
-            throw failure("the result is neither true nor false");
+            return isTrue(plain == null ? evaluate(effort, item) : plain);
         } catch (IOException e) {
             throw unreadable(e);
         } finally {
             effort.leave();
         }
+    }
+
+    boolean isTrue(Object result) throws ExpressionException {
+        if (result instanceof Boolean truth) {
+            return truth;
+        }
+        throw failure("the result is neither true nor false");
     }
 
     public Value apply(Effort effort, Value... arguments) throws ExpressionException {

@@ -16,6 +16,9 @@ public final class InletCheck {
     /** Whether the buffer has room for some items and not for others. */
     final boolean selective;
 
+    /** Whether the buffer holds one item of a key at most. */
+    final boolean distinct;
+
     private final boolean results;
     private final boolean namesClients;
     private final int mostBytes;
@@ -24,7 +27,11 @@ public final class InletCheck {
     public InletCheck(Primitive.InletCheck check) {
         Primitive.Keyed buffer = check.buffer();
         results = buffer instanceof Primitive.Jobs && check.input() == Primitive.Jobs.RESULT;
-        keys = results || buffer.key().isEmpty() ? null : new Keys(buffer.key());
+        boolean isPool = buffer instanceof Primitive.Pool;
+        distinct = isPool && check.input() == Primitive.Pool.ADD;
+        keys = results || buffer.key().isEmpty()
+                ? null
+                : new Keys(isPool && !distinct ? Expressions.ITEM : buffer.key());
         selective = buffer instanceof Primitive.Join;
         namesClients = buffer instanceof Primitive.Mailbox;
         mostBytes = ConnectorLimits.COMBINED_BYTES / buffer.inputNames().size();

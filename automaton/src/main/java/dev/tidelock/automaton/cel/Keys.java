@@ -1,6 +1,7 @@
 package dev.tidelock.automaton.cel;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.base.Ascii;
 import com.google.common.primitives.UnsignedLong;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Json;
@@ -53,6 +54,12 @@ public final class Keys {
         } catch (ExpressionException _) {
             return UNKNOWN;
         }
+    }
+
+    /** For an item whose key a pool holds already. */
+    public ExpressionException duplicate(Value item) {
+        return expression.failure(
+                "the pool holds an item with the id " + Ascii.truncate(of(item), MOST_KEPT_CHARACTERS, "..."));
     }
 
     String of(Effort effort, Value item) throws ExpressionException {

@@ -86,7 +86,7 @@ final class Drainage implements Region.Stores {
 
     @Override
     public boolean hasRoom(int store) {
-        return empty.get(store) || store == supposedRoomy;
+        return empty.get(store) || store == supposedRoomy || network.stores.get(store).alwaysHasRoom;
     }
 
     @Override

@@ -9,9 +9,11 @@ import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A whole connector as the deadlock analysis sees it: regions, the stores that join them, and a budget for work. */
@@ -30,6 +32,9 @@ final class Network {
         /** At a join or jobs, the stores of all its ends. No state of those is followed. */
         List<Integer> siblings = List.of();
 
+        /** As at the {@code remove} of a pool. */
+        boolean alwaysHasRoom;
+
         private Store(String name, int capacity, List<Value> initial, boolean cell) {
             this.name = name;
             this.capacity = capacity;
@@ -46,6 +51,7 @@ final class Network {
     /** By the name of a join or jobs. */
     private final Map<String, List<Integer>> siblings = new HashMap<>();
 
+    private final Set<String> removals = new HashSet<>();
     private long workLeft;
 
     Network(List<Part> parts) {
@@ -55,6 +61,9 @@ final class Network {
             for (Buffer buffer : part.buffers()) {
                 if (buffer.keyed() != null && !(buffer.keyed() instanceof Primitive.Delay)) {
                     siblings.put(buffer.name(), new ArrayList<>());
+                    if (buffer.keyed() instanceof Primitive.Pool) {
+                        removals.add(buffer.endNames().get(Primitive.Pool.REMOVE));
+                    }
                     continue;
                 }
                 buffers.computeIfAbsent(
@@ -114,6 +123,7 @@ final class Network {
         if (family != null) {
             family.add(store);
             stores.get(store).siblings = family;
+            stores.get(store).alwaysHasRoom = removals.contains(end.name());
         }
         if (end.kind().source()) {
             stores.get(store).reader = regions.size();

@@ -4,6 +4,7 @@ import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +29,11 @@ public final class Circuit {
     public final int atoms;
     final int nodes;
     final int wires;
+    final boolean hasRacks;
+
+    /** Whether a rule matches two of its inputs. */
+    final boolean hasFits;
+
     public final Kind[] kind;
     public final int[] firstWire;
     public final int[] firstOutput;
@@ -43,6 +49,7 @@ public final class Circuit {
     private final List<String> nodeNames;
     private final @Nullable Object[] behaviour;
     private final BitSet ownState = new BitSet(0);
+    private final BitSet pools = new BitSet(0);
 
     public Circuit(List<Fragment> fragments) {
         this(new Wiring(fragments, false));
@@ -93,6 +100,13 @@ public final class Circuit {
         nodes = nodeNames.size();
         readers = wiresByNode(true);
         writers = wiresByNode(false);
+        hasRacks = endList.stream().anyMatch(End::isRack);
+        hasFits = Arrays.stream(behaviour).anyMatch(some -> some instanceof RuleTable rules && rules.hasMatches());
+        for (int atom = terminals; atom < atoms; atom++) {
+            if (behaviour[atom] instanceof RuleTable rules && rules.isPicker) {
+                pools.set(atomOf[writers[nodeOf[firstWire[atom] + Primitive.Pool.HELD]][0]]);
+            }
+        }
     }
 
     private int[][] wiresByNode(boolean inputs) {
@@ -131,10 +145,25 @@ public final class Circuit {
     /** Whether a step can begin at the atom. */
     public boolean originates(int atom) {
         return switch (kind[atom]) {
-            case SOURCE, SPOUT -> true;
+            case SOURCE -> !isPool(atom);
+            case SPOUT -> true;
             case RULES -> rules(atom).originates;
             default -> false;
         };
+    }
+
+    boolean isRack(int atom) {
+        return hasRacks && atom < ends && end(atom).isRack();
+    }
+
+    /** A pool gives an item only when it is asked. */
+    boolean isPool(int atom) {
+        return pools.get(atom);
+    }
+
+    /** The node to which a bag gives its item, or a pool's picker. */
+    int exitOf(int rack) {
+        return isPool(rack) ? nodeOf[firstOutput[atomOf[readers[firstNode(rack)][0]]]] : firstNode(rack);
     }
 
     /** Whether the terminal is a cell that does not just {@linkplain RuleTable#holdsItems hold items}. */

@@ -57,6 +57,7 @@ final class ClosedSinks {
         }
         if (isComplete) {
             colouring.reads.add(sink);
+            flow.spoilProof();
             flow.fail(cause, circuit.firstNode(sink));
         } else {
             postponed.add(sink);

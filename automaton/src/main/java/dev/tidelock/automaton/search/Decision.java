@@ -1,6 +1,7 @@
 package dev.tidelock.automaton.search;
 
 import dev.tidelock.automaton.Scatter;
+import dev.tidelock.automaton.match.Wish;
 import org.jspecify.annotations.Nullable;
 
 /** One level of a search: the mode of a pending atom, or which origin fires and how. It is used again and again. */
@@ -32,6 +33,10 @@ public final class Decision {
     // For each untried origin, the client to begin with.
     private final IntList choices = new IntList();
     private boolean amongOrigins;
+
+    /** What is demanded of the item of the only origin. */
+    private @Nullable Wish wish;
+
     private int tries;
     private int firstWire;
     private int rotation;
@@ -55,7 +60,11 @@ public final class Decision {
 
     /** Begins to choose one of some idle origins. */
     void forOrigins(IntList origins, int servedNeed, int needCause) {
-        begin(Circuit.NONE, servedNeed, needCause);
+        wish = origins.size() == 1 ? flow.offers.begin(origins.get(0)) : null;
+        begin(
+                Circuit.NONE,
+                servedNeed,
+                wish == null ? needCause : flow.colouring.causes.union(needCause, flow.rules.wishCause));
         amongOrigins = true;
         for (int i = 0; i < origins.size(); i++) {
             untried.add(origins.get(i));
@@ -106,12 +115,25 @@ public final class Decision {
         return switch (circuit.kind[atom]) {
             case SOURCE -> {
                 boolean worthTrying = attempt == 0 || flow.colouring.inspected[atom];
-                yield worthTrying && flow.view.item(atom, attempt) != null ? attempt : Circuit.NONE;
+                yield worthTrying && hasItem(attempt) ? attempt : Circuit.NONE;
             }
             case SPOUT -> attempt == 0 ? 0 : Circuit.NONE;
             case ROUTER -> nextWire(attempt);
             default -> attempt <= Colouring.LOSE ? passOrLose(attempt) : Circuit.NONE;
         };
+    }
+
+    private boolean hasItem(int choice) {
+        if (flow.offers.item(atom, choice) != null) {
+            return true;
+        }
+        if (choice == 0 || circuit.isRack(atom)) {
+            flow.colouring.reads.add(atom);
+        }
+        if (flow.deadEnds != null) {
+            flow.deadEnds.noteExhausted(atom, wish);
+        }
+        return false;
     }
 
     private int passOrLose(int attempt) {

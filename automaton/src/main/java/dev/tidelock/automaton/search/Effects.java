@@ -35,6 +35,7 @@ final class Effects {
             }
             if (atom < circuit.terminals) {
                 step.use(atom, candidate.mode[atom], candidate.value(circuit.firstNode(atom)));
+                step.addPick(atom, flow.offers.held(atom));
                 if (circuit.end(atom).lossy() && flow.view.drops(atom)) {
                     candidate.reads.add(atom);
                 } else {
@@ -116,7 +117,7 @@ final class Effects {
 
     /** Describes the step that refuses or sets aside an item in place of a failed one, or returns false if that must wait. */
     boolean settle(Flow flow, Failure failure, Step step) {
-        step.meet(failure);
+        step.meet(failure, flow.offers);
         if (failure.verdict() != Failure.Verdict.GOES) {
             return false;
         }
@@ -149,11 +150,13 @@ final class Effects {
         boolean cell = circuit.kind[origin] == Kind.CELL;
         step.clear();
         step.use(origin, cell ? 0 : flow.colouring.mode[origin], cell ? null : flow.item(origin));
-        addPartners(flow.colouring, origin, step);
+        step.addPick(origin, flow.offers.held(origin));
+        addPartners(flow, origin, step);
     }
 
     /** A lossy sink is none, since it accepts whatever its state. */
-    private void addPartners(Colouring candidate, int origin, Step step) {
+    private void addPartners(Flow flow, int origin, Step step) {
+        Colouring candidate = flow.colouring;
         for (int change = 0; change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
             if (atom == Circuit.NONE || atom == origin) {
@@ -161,6 +164,7 @@ final class Effects {
             }
             if (atom < circuit.terminals && !circuit.end(atom).lossy()) {
                 step.addPartner(atom, candidate.mode[atom]);
+                step.addPick(atom, flow.offers.held(atom));
             } else if (circuit.kind[atom] == Kind.RULES) {
                 IntStream.of(circuit.rules(atom).rows[candidate.mode[atom]].cells)
                         .filter(cell -> cell != origin)

@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ public interface Ends {
 
     /** See {@link #groupRoom}. */
     int AMPLE = Integer.MAX_VALUE;
+
+    /** See {@link #groupRoom}. */
+    int DUPLICATE = -1;
 
     /** None is ready, and that is certain. */
     Ends IDLE = new Ends() {
@@ -49,7 +53,7 @@ public interface Ends {
 
     /**
      * How many groups a step may open in a join, if it gives this very item to that ready input. It is {@link #AMPLE} if the item opens none,
-     * or if no step could open too many. Its automaton is woken when that may have changed.
+     * or if no step could open too many. At a pool, it is {@link #DUPLICATE} if an item with its id is held. Its automaton is woken when that may have changed.
      */
     default int groupRoom(int end, Value item) {
         return AMPLE;
@@ -92,7 +96,17 @@ public interface Ends {
         return since(end);
     }
 
-    /** The first item of a ready source's {@code choice}-th client, longest waiting first; null past the last. */
+    /** The items of a ready end that {@linkplain dev.tidelock.model.End#isRack is a rack}. Without them, it counts as having only its {@link #item}. */
+    default @Nullable Rack rack(int end) {
+        return null;
+    }
+
+    /** How many of a ready source's clients do not {@linkplain dev.tidelock.automaton.match.Stuck sleep}, at most. */
+    default int awake(int end) {
+        return Integer.MAX_VALUE;
+    }
+
+    /** The first item of a ready source's {@code choice}-th client, longest waiting first, but those that sleep last; null past the last. */
     @Nullable
     Value item(int end, int choice);
 

@@ -2,6 +2,7 @@ package dev.tidelock.automaton.search;
 
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ final class Explainer implements View {
     /** The sinks that have had no room for an item. */
     private final BitSet refusing = new BitSet(0);
 
+    private final Misfits misfits = new Misfits();
     private final Effort effort = new Effort();
     private final Search search;
     private final Judge judge;
@@ -36,6 +38,7 @@ final class Explainer implements View {
         Decision.Preferences preferences =
                 new Decision.Preferences(new Ages(circuit, ends), null, new int[circuit.atoms]);
         search = new Search(circuit, this, preferences, true, effort);
+        search.flow.offers.misfits = misfits;
         judge = new Judge(circuit, new Supposition(ends), preferences, effort);
     }
 
@@ -63,8 +66,18 @@ final class Explainer implements View {
     }
 
     @Override
+    public @Nullable Rack rack(int source) {
+        return hasOwnItems(source) ? actual.rack(source) : null;
+    }
+
+    /** A pool in which nothing fits is supposed to have something that does. */
+    private boolean hasOwnItems(int source) {
+        return actual.usable(source) && !(supposed.contains(source) && misfits.has(source));
+    }
+
+    @Override
     public @Nullable Value item(int terminal, int choice) {
-        if (actual.usable(terminal)) {
+        if (hasOwnItems(terminal)) {
             return actual.item(terminal, choice);
         }
         return choice == 0 ? UNKNOWN : null;
@@ -94,6 +107,7 @@ final class Explainer implements View {
         supposed.clear();
         supposed.add(end);
         refusing.clear();
+        misfits.clear();
         List<Integer> missing = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS; round++) {
             if (searchThrough(end)) {
@@ -130,7 +144,8 @@ final class Explainer implements View {
         IntSet reads = search.colouring.reads;
         for (int i = 0; i < reads.size(); i++) {
             int atom = reads.get(i);
-            if (atom < circuit.terminals && (!usable(atom) || (refusing.get(atom) && !supposed.contains(atom)))) {
+            if (atom < circuit.terminals
+                    && (!usable(atom) || ((refusing.get(atom) || misfits.has(atom)) && !supposed.contains(atom)))) {
                 supposed.add(atom);
                 missing.add(atom);
             }
@@ -276,6 +291,9 @@ final class Explainer implements View {
     }
 
     private Obstacle obstacle(int terminal) {
+        if (misfits.has(terminal)) {
+            return structure(misfits.describe(terminal, circuit.end(terminal).name()));
+        }
         return terminal < circuit.ends
                 ? new Obstacle(Obstacle.Kind.END, terminal, -1, "")
                 : new Obstacle(
@@ -307,6 +325,11 @@ final class Explainer implements View {
         @Override
         public int groupRoom(int end, Value item) {
             return Explainer.this.groupRoom(end, item);
+        }
+
+        @Override
+        public @Nullable Rack rack(int end) {
+            return Explainer.this.rack(end);
         }
 
         @Override

@@ -37,11 +37,16 @@ final class Flow {
     final Colouring colouring;
     final Blame blame;
     final RuleFiring rules;
+    final Offers offers;
     final Effort effort;
 
     /** If not null, every wire that flows there must flow here too. */
     @Nullable
     Colouring base;
+
+    /** Only for the search that finds steps. */
+    @Nullable
+    DeadEnds deadEnds;
 
     /** A lossy that must pass, or none. */
     int forcedLossy = Circuit.NONE;
@@ -81,6 +86,7 @@ final class Flow {
         required = IntStream.range(0, circuit.terminals).toArray();
         blame = new Blame(this, ages);
         rules = new RuleFiring(this);
+        offers = new Offers(this);
     }
 
     boolean conflicted() {
@@ -114,6 +120,10 @@ final class Flow {
 
     void reset() {
         colouring.reset();
+        offers.reset();
+        if (deadEnds != null) {
+            deadEnds.reset();
+        }
         if (closedSinks != null) {
             closedSinks.reset();
         }
@@ -124,6 +134,13 @@ final class Flow {
         dropsFirst = false;
         spread = 0;
         conflicted = false;
+    }
+
+    /** See {@link DeadEnds#spoil}. */
+    void spoilProof() {
+        if (deadEnds != null) {
+            deadEnds.spoil();
+        }
     }
 
     void learn(int source, int requiredTerminal) {
@@ -160,7 +177,7 @@ final class Flow {
         colouring.setMode(atom, mode, cause);
         int output = circuit.firstOutput[atom];
         switch (circuit.kind[atom]) {
-            case SOURCE -> give(atom, Objects.requireNonNull(view.item(atom, mode)), cause);
+            case SOURCE -> give(atom, Objects.requireNonNull(offers.item(atom, mode)), cause);
             case SPOUT -> {
                 write(output, Value.NULL, Circuit.NONE, cause);
                 write(output + 1, Value.NULL, Circuit.NONE, cause);
@@ -254,6 +271,9 @@ final class Flow {
 
     /** What a source or a full cell gives in this colouring. */
     Value item(int end) {
+        if (circuit.isRack(end)) {
+            return colouring.value(circuit.firstNode(end));
+        }
         return Objects.requireNonNull(
                 circuit.kind[end] == Kind.CELL ? view.cell(end) : view.item(end, colouring.mode[end]));
     }
@@ -349,9 +369,23 @@ final class Flow {
         }
     }
 
+    private int sinkBehind(int check) {
+        return circuit.atomOf[circuit.readers[circuit.nodeOf[circuit.firstOutput[check]]][0]];
+    }
+
+    private void requireNewId(int check, Value item) throws ExpressionException {
+        Keys ids = circuit.expression(check).poolIds();
+        if (ids != null
+                && view.usable(sinkBehind(check))
+                && view.groupRoom(sinkBehind(check), item) == Ends.DUPLICATE) {
+            colouring.reads.add(sinkBehind(check));
+            throw ids.duplicate(item);
+        }
+    }
+
     /** Gives the item to the join behind that check, unless the step would then open more groups than fit. */
     private void enterJoin(int check, Value item, int origin, int cause) {
-        int sink = circuit.atomOf[circuit.readers[circuit.nodeOf[circuit.firstOutput[check]]][0]];
+        int sink = sinkBehind(check);
         int room = view.usable(sink) ? view.groupRoom(sink, item) : Ends.AMPLE;
         if (room != Ends.AMPLE) {
             Keys keys = Objects.requireNonNull(circuit.expression(check).joinKeys());
@@ -399,6 +433,7 @@ final class Flow {
         try {
             if (circuit.kind[atom] == Kind.TRANSFORMER) {
                 result = apply(expression, item);
+                requireNewId(atom, item);
             } else {
                 result = expression.holds(effort, item) ? item : null;
             }

@@ -94,6 +94,16 @@ final class Outlets {
         wires.truncate(kept);
     }
 
+    /** The terminals for whose lack outputs of the router are plainly blocked. */
+    void forEachBlocker(int router, IntConsumer blocker) {
+        for (int wire = circuit.firstOutput[router]; wire < circuit.firstWire[router + 1]; wire++) {
+            Arrays.stream(outlook(wire).required())
+                    .filter(terminal -> !view.usable(terminal))
+                    .limit(1)
+                    .forEach(blocker);
+        }
+    }
+
     boolean hasSinks(int wire) {
         return outlook(wire).sinks().length > 0 || outlook(wire).hasMore();
     }

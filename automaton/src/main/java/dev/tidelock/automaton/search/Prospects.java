@@ -3,6 +3,7 @@ package dev.tidelock.automaton.search;
 import com.google.common.primitives.Ints;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.LinkedHashSet;
@@ -278,6 +279,7 @@ public final class Prospects {
         List<Integer> guessed = ends.stream()
                 .filter(end -> circuit.kind[end] == Kind.SOURCE
                         && colouring.inspected[end]
+                        && search.flow.offers.held(end) == null
                         && supposition.actualItem(end, colouring.mode[end]) == null)
                 .toList();
         return new Candidate(
@@ -301,6 +303,16 @@ public final class Prospects {
         @Override
         public boolean keepsOut(int sink, int origin, @Nullable Value item) {
             return actual.ready(sink) && actual.keepsOut(sink, origin, item);
+        }
+
+        @Override
+        public @Nullable Rack rack(int end) {
+            return actual.ready(end) ? actual.rack(end) : null;
+        }
+
+        @Override
+        public int awake(int end) {
+            return Integer.MAX_VALUE;
         }
 
         @Override

@@ -88,6 +88,8 @@ final class Provenance {
     private static Stream<Term> tested(Guard guard) {
         return switch (guard) {
             case Guard.Not(List<Guard> guards) -> guards.stream().flatMap(Provenance::tested);
+            // A request only picks a pool's item, which would reach the same channels with any other.
+            case Guard.Fits _ -> Stream.empty();
             case Guard.Equal(Term left, Term right) ->
                 left instanceof Term.Empty || right instanceof Term.Empty ? Stream.empty() : Stream.of(left, right);
         };

@@ -1,11 +1,13 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Evaluation;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
+import dev.tidelock.automaton.cel.Fit;
 import dev.tidelock.automaton.cel.Items;
+import dev.tidelock.automaton.match.Wish;
 import dev.tidelock.model.Guard;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
@@ -24,6 +26,9 @@ final class RuleFiring {
     private final Flow flow;
     private final Circuit circuit;
     private final Colouring colouring;
+
+    /** What the last {@link #wishAt} that found one rests on. */
+    int wishCause;
 
     // The atom in hand, what its results rest on, and the origin of the term last evaluated.
     private int atom;
@@ -60,7 +65,7 @@ final class RuleFiring {
         if (!mayHold(row.earlyGuards)) {
             fail();
         } else {
-            advance(row);
+            advance(row, Circuit.NONE);
         }
     }
 
@@ -68,10 +73,36 @@ final class RuleFiring {
     void arrive(int wire) {
         RuleTable.Row row = select(circuit.atomOf[wire]);
         if (row.ports.get(wire - circuit.firstWire[atom])) {
-            advance(row);
+            advance(row, wire - circuit.firstWire[atom]);
         } else {
             exclude(wire);
         }
+    }
+
+    /** What a chosen rule that reads the idle node will demand of its item, given one that the rule has already. Null if nothing. */
+    @Nullable
+    Wish wishAt(int node) {
+        for (int wire : circuit.readers[node]) {
+            int reader = circuit.atomOf[wire];
+            if (circuit.kind[reader] != Kind.RULES || colouring.mode[reader] < 0) {
+                continue;
+            }
+            int wanted = wire - circuit.firstWire[reader];
+            for (RuleTable.Match match :
+                    circuit.rules(reader).rows[colouring.mode[reader]].matches.reversed()) {
+                int other = circuit.nodeOf[
+                        circuit.firstWire[reader] + (match.right() == wanted ? match.left() : match.right())];
+                if ((match.left() == wanted || match.right() == wanted) && colouring.flows(other)) {
+                    colouring.inspect(colouring.origin[other]);
+                    wishCause = colouring.causes.union(colouring.atomCause[reader], colouring.nodeCause[other]);
+                    return new Wish(
+                            match.right() == wanted ? match.fromLeft() : match.fromRight(),
+                            colouring.value(other),
+                            circuit.rules(reader).isPicker);
+                }
+            }
+        }
+        return null;
     }
 
     /** Whether the cells alone keep a rule from firing. It may leave a conflict behind. */
@@ -105,7 +136,11 @@ final class RuleFiring {
         return circuit.firstWire[atom] < circuit.firstWire[atom + 1] ? circuit.firstNode(atom) : Circuit.NONE;
     }
 
-    private void advance(RuleTable.Row row) {
+    /** @param arrived the input that is new, or none if all may be */
+    private void advance(RuleTable.Row row, int arrived) {
+        if (!circuit.rules(atom).isPicker && !mayMatch(row, arrived)) {
+            return;
+        }
         Rule rule = row.rule;
         boolean complete = true;
         for (int i = 0; i < rule.inputs().size(); i++) {
@@ -116,7 +151,7 @@ final class RuleFiring {
                 complete = false;
             }
         }
-        if (!mayMatch(row.matches) || (complete && !mayHold(row.lateGuards))) {
+        if (complete && !mayHold(row.lateGuards)) {
             fail();
             return;
         }
@@ -140,26 +175,34 @@ final class RuleFiring {
     }
 
     /** An input that is to match one that flows is sought next, so that a mismatch is found before others multiply it. */
-    private boolean mayMatch(List<RuleTable.Match> matches) {
-        for (int i = 0; i < matches.size(); i++) {
-            RuleTable.Match match = matches.get(i);
+    private boolean mayMatch(RuleTable.Row row, int arrived) {
+        for (int i = 0; i < row.matches.size(); i++) {
+            RuleTable.Match match = row.matches.get(i);
             int left = input(match.left());
             int right = input(match.right());
             if (colouring.flows(left) != colouring.flows(right)) {
                 colouring.need(colouring.flows(left) ? right : left, colouring.atomCause[atom]);
-            } else if (colouring.flows(left) && isMismatch(match.equality(), left, right)) {
+            } else if (colouring.flows(left)
+                    && (arrived == Circuit.NONE || arrived == match.left() || arrived == match.right())
+                    && isMismatch(
+                            match.fromLeft(), left, right, row.rule.inputs().size() == 2)) {
                 colouring.inspect(colouring.origin[left]);
                 colouring.inspect(colouring.origin[right]);
+                // The other inputs have no part in it, so their items are not tried again.
+                cause = colouring.causes.union(
+                        cause, colouring.causes.union(colouring.nodeCause[left], colouring.nodeCause[right]));
+                fail();
                 return false;
             }
         }
         return true;
     }
 
-    private boolean isMismatch(Equality equality, int leftNode, int rightNode) {
+    /** @param cheaply since the whole guard is judged next anyway */
+    private boolean isMismatch(Fit fit, int leftNode, int rightNode, boolean cheaply) {
         Value left = colouring.value(leftNode);
         Value right = colouring.value(rightNode);
-        return !View.unknown(left) && !View.unknown(right) && equality.isFalse(left, right, flow.effort);
+        return !View.unknown(left) && !View.unknown(right) && fit.rulesOut(left, right, cheaply, flow.effort);
     }
 
     private int input(int index) {
@@ -193,6 +236,7 @@ final class RuleFiring {
     private Truth judge(Guard guard) {
         return switch (guard) {
             case Guard.Equal(Term left, Term right) -> equal(left, right);
+            case Guard.Fits _ -> fits();
             case Guard.Not(List<Guard> guards) ->
                 switch (all(guards)) {
                     case YES -> Truth.NO;
@@ -200,6 +244,23 @@ final class RuleFiring {
                     case UNKNOWN -> Truth.UNKNOWN;
                 };
         };
+    }
+
+    private Truth fits() {
+        int ask = input(Primitive.Pool.ASK);
+        int held = input(Primitive.Pool.HELD);
+        if (View.unknown(colouring.value(ask)) || View.unknown(colouring.value(held))) {
+            return Truth.UNKNOWN;
+        }
+        if (flow.offers.isFoundFor(colouring.origin[held], colouring.value(ask))) {
+            return Truth.YES;
+        }
+        colouring.inspect(colouring.origin[ask]);
+        colouring.inspect(colouring.origin[held]);
+        Fit fit = circuit.rules(atom).rows[0].matches.getFirst().fromLeft();
+        return new Wish(fit, colouring.value(ask), true).isMetBy(colouring.value(held), flow.effort)
+                ? Truth.YES
+                : Truth.NO;
     }
 
     private Truth equal(Term leftTerm, Term rightTerm) {

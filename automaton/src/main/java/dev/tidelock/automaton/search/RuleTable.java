@@ -1,9 +1,10 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
+import dev.tidelock.automaton.cel.Fit;
 import dev.tidelock.model.Guard;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +21,8 @@ import java.util.Objects;
 public final class RuleTable {
     private static final Value TRUE = Value.json("true");
 
-    /** An equality that a guard requires between two inputs. */
-    record Match(int left, int right, Equality equality) {}
+    /** What a guard requires of two inputs, if the left one asks, and if the right one does. */
+    record Match(int left, int right, Fit fromLeft, Fit fromRight) {}
 
     /** One rule. */
     public static final class Row {
@@ -33,7 +35,7 @@ public final class RuleTable {
 
         final List<Guard> lateGuards = new ArrayList<>();
 
-        /** Parts of the late guards, which can be judged as soon as their two inputs flow. */
+        /** Parts of the late guards, which can be judged as soon as their two inputs flow. Those with an equality come last. */
         final List<Match> matches = new ArrayList<>(0);
         /** The ends of the cells that it reads or writes. */
         public int[] cells = IntList.NONE;
@@ -62,6 +64,10 @@ public final class RuleTable {
     public final List<Expression> calls = new ArrayList<>();
     public final List<Value> constants = new ArrayList<>();
     final boolean originates;
+
+    /** Whether it is the {@linkplain Primitive.Pool#picker picker} of a pool. */
+    final boolean isPicker;
+
     /** For each output, the inputs that it is made from in any rule. */
     final BitSet[] feeds;
     /** The outputs that some rule makes from no input. */
@@ -77,6 +83,12 @@ public final class RuleTable {
         Arrays.setAll(feeds, _ -> new BitSet());
         rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
         originates = Arrays.stream(rows).anyMatch(row -> row.originates);
+        isPicker = rules.stream().flatMap(rule -> rule.guards().stream()).anyMatch(Guard.Fits.class::isInstance);
+        if (isPicker) {
+            // So a search that needs the output seeks the request first, and can then look the item up.
+            feeds[0].clear();
+            feeds[0].set(Primitive.Pool.ASK);
+        }
     }
 
     Collection<Expression> expressions() {
@@ -85,6 +97,10 @@ public final class RuleTable {
 
     Expression expression(Term.Cel term) {
         return Objects.requireNonNull(expressions.get(term));
+    }
+
+    boolean hasMatches() {
+        return Arrays.stream(rows).anyMatch(row -> !row.matches.isEmpty());
     }
 
     /** See {@link ItemCells}. */
@@ -117,17 +133,24 @@ public final class RuleTable {
             scan(update.term(), new BitSet(), usedCells);
             usedCells.set(update.target());
         }
+        row.matches.sort(Comparator.comparing(match -> match.fromLeft().hasEquality()));
         row.originates |= row.ports.isEmpty();
         row.cells = usedCells.stream().map(cell -> cells[cell]).toArray();
         return row;
     }
 
     private void addMatches(Guard guard, List<Match> matches) {
-        if (guard instanceof Guard.Equal(Term.Cel cel, Term.Constant(Value truth)) && truth.equals(TRUE)) {
-            for (Equality equality : expression(cel).equalities()) {
-                if (cel.arguments().get(equality.left().variable()) instanceof Term.Input(int left)
-                        && cel.arguments().get(equality.right().variable()) instanceof Term.Input(int right)) {
-                    matches.add(new Match(left, right, equality));
+        if (guard instanceof Guard.Fits(String fits)) {
+            Fit fit = Fit.ofPool(fits);
+            matches.add(new Match(Primitive.Pool.ASK, Primitive.Pool.HELD, fit, fit));
+        } else if (guard instanceof Guard.Equal(Term.Cel cel, Term.Constant(Value truth)) && truth.equals(TRUE)) {
+            Expression test = expression(cel);
+            for (BitSet pair : Fit.pairsIn(test)) {
+                int one = pair.nextSetBit(0);
+                int other = pair.length() - 1;
+                if (cel.arguments().get(one) instanceof Term.Input(int left)
+                        && cel.arguments().get(other) instanceof Term.Input(int right)) {
+                    matches.add(new Match(left, right, new Fit(test, one, other), new Fit(test, other, one)));
                 }
             }
         }
@@ -140,6 +163,7 @@ public final class RuleTable {
                 scan(right, inputs, usedCells);
             }
             case Guard.Not(List<Guard> guards) -> guards.forEach(inner -> scan(inner, inputs, usedCells));
+            case Guard.Fits fits -> fits.arguments().forEach(input -> scan(input, inputs, usedCells));
         }
     }
 

@@ -210,6 +210,7 @@ public final class Search {
                 push().forPending(atom, Circuit.NONE);
                 takeFirstAlternative();
             } else if (flow.conclude()) {
+                flow.spoilProof();
                 return true;
             }
         }
@@ -229,6 +230,7 @@ public final class Search {
             flow.fail(everyDecision(), Circuit.NONE);
         }
         wasCrowded = true;
+        flow.spoilProof();
         return true;
     }
 
@@ -313,6 +315,9 @@ public final class Search {
                 causes.blameLevel(decision.blamed.get(i));
             }
             causes.blameUpTo(decision.blamesUpTo);
+            if (depth == 1 && seedMode != Circuit.NONE && flow.deadEnds != null) {
+                flow.deadEnds.conclude(decision.atom);
+            }
             int mode = decision.next();
             if (mode != Circuit.NONE) {
                 if (depth == 1 && seedMode != Circuit.NONE) {

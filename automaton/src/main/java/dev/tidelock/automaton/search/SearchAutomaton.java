@@ -2,6 +2,7 @@ package dev.tidelock.automaton.search;
 
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Judge.Leniency;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -34,6 +35,7 @@ final class SearchAutomaton implements Automaton {
     private final Seeds seeds;
     private final Search search;
     private final Effects effects;
+    private final DeadEnds deadEnds;
     private final boolean hasRoutedRivals;
     private final boolean hasJoins;
     /** Ends, then the routers that they affect, and the seed of the last step. */
@@ -50,6 +52,7 @@ final class SearchAutomaton implements Automaton {
     private final @Nullable Judge judge;
     private final @Nullable Overruled overruled;
     private final @Nullable StepCache cache;
+    private final @Nullable Seniority seniority;
 
     /** The ends of the last step, if it came from the cache and no other seed competed with it. */
     private int @Nullable [] unrivalled;
@@ -81,6 +84,11 @@ final class SearchAutomaton implements Automaton {
         overruled = (judge == null || outlets == null) ? null : new Overruled(circuit, judge, outlets);
         seeds = new Seeds(circuit, ages, this::open);
         search = new Search(circuit, view, preferences, true, effort);
+        deadEnds = new DeadEnds(search.flow, outlets);
+        search.flow.deadEnds = deadEnds;
+        search.flow.offers.skipsSleepers = true;
+        seniority =
+                circuit.hasRacks ? new Seniority(search, new Search(circuit, view, preferences, true, effort)) : null;
         effects = new Effects(circuit, seen);
         cache = outlets == null ? new StepCache(circuit, view, effort) : null;
         hasRoutedRivals = circuit.has(Kind.ROUTER)
@@ -233,6 +241,10 @@ final class SearchAutomaton implements Automaton {
             if (judge != null && judge.objection(search.colouring, Leniency.NONE) != Circuit.NONE) {
                 rivalsUndecided = judge.isUndecided();
             } else if (!Strays.in(circuit, search.colouring) && describe(step) && settle(Circuit.NONE, step)) {
+                if (!takeOldestItems(Leniency.NONE, step)) {
+                    rivalsUndecided = true;
+                    break;
+                }
                 if (judge != null) {
                     addReasons(judge, false, step);
                 }
@@ -369,8 +381,7 @@ final class SearchAutomaton implements Automaton {
         int objector = Circuit.NONE;
         boolean rivalsUndecided = false;
         undecided.clear(seed);
-        search.reset();
-        search.seed(seed);
+        beginAt(seed, step);
         oversizeChoice = Circuit.NONE;
         while (!rivalsUndecided && search.solve()) {
             if (oversizeChoice != Circuit.NONE && candidate.mode[seed] != oversizeChoice) {
@@ -386,8 +397,7 @@ final class SearchAutomaton implements Automaton {
                 return searchFrom(owed, leniency, step, false) || searchFrom(seed, leniency, step, false);
             }
             if (outlets != null && candidate.failure == null && outlets.defer(candidate)) {
-                search.reset();
-                search.seed(seed);
+                beginAt(seed, step);
                 continue;
             }
             if ((search.mayHaveStrays() && Strays.in(circuit, candidate)) || !describe(step)) {
@@ -398,6 +408,10 @@ final class SearchAutomaton implements Automaton {
             if (objection == Circuit.NONE && !settle(seed, step)) {
                 search.reject();
                 continue;
+            }
+            if (objection == Circuit.NONE && !takeOldestItems(leniency, step)) {
+                rivalsUndecided = true;
+                break;
             }
             if (judge == null || overruled == null) {
                 return true;
@@ -421,6 +435,7 @@ final class SearchAutomaton implements Automaton {
                 search.reject(candidate.atomCause[objection]);
             }
         }
+        deadEnds.restoreReads();
         if (oversizeChoice != Circuit.NONE) {
             return chooseOversizeCandidate(seed, leniency, step);
         }
@@ -442,6 +457,19 @@ final class SearchAutomaton implements Automaton {
             overruled.loose.add(seed);
         }
         return false;
+    }
+
+    private void beginAt(int seed, Step step) {
+        search.reset();
+        deadEnds.begin(seed, step);
+        search.seed(seed);
+    }
+
+    /** See {@link Seniority#enforce}. The step and the judge's reasons are then those of the search's candidate. */
+    private boolean takeOldestItems(Leniency leniency, Step step) {
+        return seniority == null
+                || seniority.enforce(flow -> effects.describe(flow, step)
+                        && (judge == null || judge.objection(flow.colouring, leniency) == Circuit.NONE));
     }
 
     /** Describes a candidate that has no failure. Returns false if it is no step, and gives it a failure if it is too large. */
@@ -567,6 +595,16 @@ final class SearchAutomaton implements Automaton {
         @Override
         public boolean ready(int end) {
             return ends.ready(end);
+        }
+
+        @Override
+        public @Nullable Rack rack(int end) {
+            return ends.rack(end);
+        }
+
+        @Override
+        public int awake(int end) {
+            return ends.awake(end);
         }
 
         @Override

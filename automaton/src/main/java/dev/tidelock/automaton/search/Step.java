@@ -1,5 +1,7 @@
 package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.match.Rack;
+import dev.tidelock.automaton.match.Stuck;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +31,7 @@ public final class Step {
     }
 
     /** A step that failed on the items of these buffers and cells, though none is shown to be at fault. So they all stay. */
-    public record Blockage(List<Integer> ends, boolean refusedPut, Fault fault) {}
+    public record Blockage(List<Integer> ends, Map<Integer, Rack.Held> picks, boolean refusedPut, Fault fault) {}
 
     record Option(int end, Value item) {}
 
@@ -44,6 +46,13 @@ public final class Step {
     private final Map<Integer, Value> options = new HashMap<>(0);
     private final List<@Nullable Sieve> sieves = new ArrayList<>(0);
     private final Set<Blockage> blockages = new LinkedHashSet<>(0);
+    private final List<Stuck> stuck = new ArrayList<>(0);
+
+    /** The racks among its uses and partners, and their items. */
+    private final IntList racks = new IntList();
+
+    private final List<Rack.Held> picks = new ArrayList<>(0);
+    private boolean wantsStuckItems;
     private boolean wantsOptions;
     private boolean proposal;
     private @Nullable String refusal;
@@ -63,6 +72,15 @@ public final class Step {
     /** Has later searches only propose their steps, which cost nobody a turn unless they are {@linkplain Automaton#accept accepted}. */
     public void propose(boolean proposes) {
         proposal = proposes;
+    }
+
+    /** Has later searches report the items that are {@linkplain #takeStuckItems stuck}, or not. */
+    public void wantStuckItems(boolean wanted) {
+        wantsStuckItems = wanted;
+    }
+
+    boolean wantsStuckItems() {
+        return wantsStuckItems;
     }
 
     boolean isProposal() {
@@ -89,6 +107,16 @@ public final class Step {
     /** For a source, whose item flows, as numbered by {@link Ends#item}. */
     public int choice(int use) {
         return choices[use];
+    }
+
+    /** The item of an end that the step uses or has as a partner, if that is a rack. Its choice then means nothing. */
+    public Rack.@Nullable Held pick(int end) {
+        for (int i = 0; i < racks.size(); i++) {
+            if (racks.get(i) == end) {
+                return picks.get(i);
+            }
+        }
+        return null;
     }
 
     /** The item that a source gives or a sink gets, or a cell's next content (its present one if only read). */
@@ -177,10 +205,30 @@ public final class Step {
         return met;
     }
 
-    void meet(Failure failure) {
+    /** Those that searches have come across since this was last asked, even if their patience ran out. */
+    public List<Stuck> takeStuckItems() {
+        List<Stuck> met = stuck.isEmpty() ? List.of() : List.copyOf(stuck);
+        stuck.clear();
+        return met;
+    }
+
+    void addStuck(Stuck item) {
+        stuck.add(item);
+    }
+
+    void addPick(int end, Rack.@Nullable Held held) {
+        if (held != null) {
+            racks.add(end);
+            picks.add(held);
+        }
+    }
+
+    void meet(Failure failure, Offers offers) {
         if (!failure.suspects().isEmpty()) {
-            blockages.add(
-                    new Blockage(failure.suspects().stream().sorted().toList(), !failure.waits(), failure.fault()));
+            Map<Integer, Rack.Held> held = new HashMap<>(0);
+            failure.suspects().forEach(end -> held.computeIfAbsent(end, offers::held));
+            blockages.add(new Blockage(
+                    failure.suspects().stream().sorted().toList(), held, !failure.waits(), failure.fault()));
         }
     }
 
@@ -192,6 +240,8 @@ public final class Step {
         undecided.clear();
         Arrays.fill(values, 0, uses, null);
         uses = 0;
+        racks.clear();
+        picks.clear();
         reasons.clear();
         sieves.clear();
         options.clear();

@@ -124,7 +124,10 @@ final class StepCache {
     }
 
     private boolean hasNoChoice(int origin, Colouring candidate) {
-        boolean fixed = origin < circuit.ends && candidate.mode[origin] == 0 && candidate.failure == null;
+        boolean fixed = origin < circuit.ends
+                && !circuit.isRack(origin)
+                && candidate.mode[origin] == 0
+                && candidate.failure == null;
         for (int change = 0; fixed && change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
             fixed = atom == Circuit.NONE

@@ -1,6 +1,7 @@
 package dev.tidelock.automaton.search;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.model.Value;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,16 @@ public interface View {
         return false;
     }
 
+    /** See {@link Ends#rack}. */
+    default @Nullable Rack rack(int source) {
+        return null;
+    }
+
+    /** See {@link Ends#awake}. */
+    default int awake(int source) {
+        return Integer.MAX_VALUE;
+    }
+
     @Nullable
     Value item(int terminal, int choice);
 
@@ -66,6 +77,16 @@ public interface View {
         @Override
         public int groupRoom(int sink, Value item) {
             return ends.groupRoom(sink, item);
+        }
+
+        @Override
+        public @Nullable Rack rack(int source) {
+            return ends.rack(source);
+        }
+
+        @Override
+        public int awake(int source) {
+            return ends.awake(source);
         }
 
         @Override
@@ -98,6 +119,11 @@ public interface View {
         @Override
         public int groupRoom(int sink, Value item) {
             return known(sink) ? ends.groupRoom(sink, item) : Ends.AMPLE;
+        }
+
+        @Override
+        public @Nullable Rack rack(int source) {
+            return known(source) ? ends.rack(source) : null;
         }
 
         @Override

@@ -75,6 +75,7 @@ public final class Contents {
     private void add(Guard guard) {
         switch (guard) {
             case Guard.Equal equal -> List.of(equal.left(), equal.right()).forEach(this::add);
+            case Guard.Fits fits -> addExpression(fits.expression(), Guard.Fits.VARIABLES);
             case Guard.Not not -> {
                 bytes += TERM_BYTES;
                 not.guards().forEach(this::add);

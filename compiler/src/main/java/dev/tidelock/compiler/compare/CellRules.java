@@ -131,6 +131,7 @@ final class CellRules {
         return switch (guard) {
             case Guard.Equal(Term.Memory _, Term.Empty _), Guard.Equal(Term.Empty _, Term.Memory _) -> FlowGraph.PLAIN;
             case Guard.Equal(Term left, Term right) -> label(left) + label(right);
+            case Guard.Fits(String expression) -> Hashes.of(expression);
             case Guard.Not(List<Guard> guards) -> {
                 long all = sum(guards.stream().map(this::label));
                 yield all == FlowGraph.PLAIN ? all : Hashes.of(Hashes.of("not"), all);

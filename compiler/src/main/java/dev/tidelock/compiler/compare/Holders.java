@@ -304,7 +304,8 @@ final class Holders {
     /** Only one of the same kind, with the same key and as many inputs, can take over its state. Its times and limits may change. */
     private void addKeyed(Channel channel, String name) {
         Primitive.Keyed keyed = (Primitive.Keyed) channel.primitive();
-        String sort = keyed.outputNames() + " of " + keyed.inputNames() + " by " + keyed.key();
+        String sort = keyed.outputNames() + " of " + keyed.inputNames() + " by " + keyed.key()
+                + (keyed.isRack() ? " in any order" : "");
         int vertex = graph.add(Hashes.of(sort));
         connect(vertex, channel, true);
         keyedBuffers.put(vertex, keyed);

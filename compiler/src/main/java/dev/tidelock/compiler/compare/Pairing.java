@@ -49,6 +49,7 @@ final class Pairing {
         this.old = old;
         this.next = next;
         views = old.isEmpty() ? 0 : old.getFirst().surroundings().size();
+        pair(profile -> profile.isRack() ? profile.sort() : null);
         pairKeyed(Profile::times);
         pairKeyed(profile -> profile.mainName().isEmpty() ? null : profile.mainName());
         pairUnchanged();
@@ -168,7 +169,16 @@ final class Pairing {
         for (Profile profile : alone(side)) {
             Object key = evidence.of(profile);
             if (key != null) {
-                groups.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(profile);
+                // A bag or pool has no heir but one of its own name.
+                groups.computeIfAbsent(
+                                profile.isRack()
+                                        ? List.of(
+                                                key,
+                                                profile.sort(),
+                                                profile.holder().name())
+                                        : key,
+                                _ -> new ArrayList<>(1))
+                        .add(profile);
             }
         }
         return groups;

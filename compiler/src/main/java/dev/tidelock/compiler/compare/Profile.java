@@ -63,6 +63,10 @@ record Profile(
         return rules == null && (keyed == null || keyed instanceof Primitive.Delay);
     }
 
+    boolean isRack() {
+        return keyed != null && keyed.isRack();
+    }
+
     boolean countsTries() {
         return keyed instanceof Primitive.Jobs;
     }
@@ -71,6 +75,7 @@ record Profile(
     List<Long> times() {
         return switch (keyed) {
             case null -> List.of();
+            case Primitive.Bag _, Primitive.Pool _ -> List.of(0L);
             case Primitive.Delay delay -> List.of(delay.millis());
             case Primitive.Log log -> List.of(log.millis());
             case Primitive.Join join -> List.of(join.millis());

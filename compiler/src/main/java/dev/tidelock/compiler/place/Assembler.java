@@ -1,5 +1,7 @@
 package dev.tidelock.compiler.place;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.automaton.search.Absences;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.StampedPorts;
@@ -18,6 +20,7 @@ import dev.tidelock.model.Fragment.Atom;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Racks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -81,7 +84,15 @@ final class Assembler {
         }
         chains.all().forEach(this::addBuffer);
 
-        wiring.keyedBuffers().forEach(channel -> addKeyed(channel, keyedPlaces.shardOf(channel)));
+        int[] turns = Racks.turns(wiring.connector);
+        for (int index = 0; index < turns.length; index++) {
+            Channel channel = wiring.channel(index);
+            if (channel.primitive() instanceof Primitive.Keyed) {
+                addKeyed(channel, keyedPlaces.shardOf(channel), turns[index]);
+            }
+        }
+        new RackRegions(wiring)
+                .requireUncut(region -> requireNonNull(drafts.get(region)).size() > 1);
         List<Plan.Place> places = IntStream.range(0, nodeShards.length)
                 .mapToObj(node -> new Plan.Place(wiring.region(node), nodeShards[node]))
                 .toList();
@@ -104,7 +115,7 @@ final class Assembler {
         int node = attach(port.node(), shard, kind.source());
         draft(wiring.region(port.node()), shard)
                 .ends
-                .add(new End(kind, port.name(), node, false, null, stampedNodes.get(port.node())));
+                .add(new End(kind, port.name(), node, false, null, stampedNodes.get(port.node()), 0));
         portShards.put(port.name(), shard);
     }
 
@@ -151,7 +162,7 @@ final class Assembler {
         regionsWithStoredItems.set(wiring.region(chain.to()));
     }
 
-    private void addKeyed(Channel channel, int shard) {
+    private void addKeyed(Channel channel, int shard, int turn) {
         Primitive.Keyed keyed = (Primitive.Keyed) channel.primitive();
         Buffer buffer = new Buffer(names.buffer(channel), keyed.capacity(), List.of(), shard, shard, keyed);
         buffers.add(buffer);
@@ -170,8 +181,12 @@ final class Assembler {
             draft.feedsJoin |= keyed instanceof Primitive.Join;
             draft.addEnd(End.Kind.PUSH, endNames.next(), entrance);
         }
-        for (int node : channel.outputs()) {
-            addEnd(End.Kind.POP, endNames.next(), node, shard);
+        for (int output = 0; output < channel.outputs().size(); output++) {
+            int node = channel.outputs().get(output);
+            int exit = attach(node, shard, true);
+            draft(wiring.region(node), shard)
+                    .ends
+                    .add(new End(End.Kind.POP, endNames.next(), exit, false, null, false, output == 0 ? turn : 0));
             regionsWithStoredItems.set(wiring.region(node));
         }
     }

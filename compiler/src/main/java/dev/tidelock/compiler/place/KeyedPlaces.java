@@ -6,6 +6,7 @@ import dev.tidelock.compiler.DisjointSets;
 import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Racks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class KeyedPlaces {
     }
 
     int shardOf(Channel keyed) {
+        if (Racks.isRack(keyed.primitive())) {
+            return nodeShards[keyed.outputs().getFirst()];
+        }
         return keyed.primitive() instanceof Primitive.Join
                 ? requireNonNull(joinShards.get(feeders.find(wiring.region(keyed))))
                 : ownChoice(keyed);

@@ -53,6 +53,7 @@ public final class Planner {
         Shards shards = new Shards(slots);
         Wiring wiring = new Wiring(connector);
         int[] pins = Pins.of(connector, rules, shards);
+        new RackRegions(wiring).pinTogether(pins);
         Chains chains = new Chains(wiring, pins);
         int[] nodeShards = new RegionCutter(wiring, chains, pins, shards).nodeShards();
         new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest(home);

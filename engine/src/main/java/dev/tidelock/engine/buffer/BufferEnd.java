@@ -13,6 +13,7 @@ import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Account;
 import dev.tidelock.engine.part.BacklogQuota;
@@ -102,7 +103,9 @@ public final class BufferEnd extends OwnEnd {
         super(store, region, index);
         this.buffer = buffer;
         region.bufferEnds.add(this);
-        this.lane = store.end().kind() == End.Kind.PUSH ? new Places() : new Contents();
+        this.lane = store.end().kind() == End.Kind.PUSH
+                ? new Places()
+                : store.end().isRack() ? new RackLane(this, requireNonNull(buffer.keyed())) : new Contents();
         this.weight = kind() == End.Kind.PUSH || buffer.writerShard() != buffer.readerShard() ? new Weight() : null;
     }
 
@@ -164,6 +167,16 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public Lane lane(int id) {
         return lane;
+    }
+
+    @Override
+    public @Nullable RackLane rackLane() {
+        return lane instanceof RackLane rack ? rack : null;
+    }
+
+    /** Whether one more item or place could matter to a step. None of a rack's items may be able to flow. */
+    private boolean mayLack() {
+        return !hasSupply() || definition.isRack();
     }
 
     @Override
@@ -303,9 +316,9 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean mayHaveUnseen(long ticket) {
-        return super.mayHaveUnseen(ticket)
+        return (awaitsItems() && mayLack())
                 || (half != null && !hasSupply() && (doubtsCredit() || half.questions.mayLackSince(ticket)))
-                || (!hasSupply() && Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket)));
+                || (mayLack() && Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket)));
     }
 
     /** See {@link FarUses}. */
@@ -348,7 +361,7 @@ public final class BufferEnd extends OwnEnd {
         return awaitsDisk()
                 || isBlockedBriefly()
                 || (half != null && !hasSupply())
-                || ((!hasSupply() || isJoinInput()) && isAffectedFromAfar())
+                || ((mayLack() || isJoinInput()) && isAffectedFromAfar())
                 || (coupling != null && isJoinInput() && coupling.isCrowded())
                 || ((definition.lossy() || region.needsReasons) && !isKnown());
     }
@@ -365,7 +378,7 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean awaitsDisk() {
-        if (coupling != null && coupling.hasMore() && !lane.isFree()) {
+        if (coupling != null && coupling.hasMore() && (!lane.isFree() || definition.isRack())) {
             return true;
         }
         var items = store.items();

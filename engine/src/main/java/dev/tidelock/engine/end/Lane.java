@@ -152,6 +152,9 @@ public abstract class Lane {
         if (wasFree != isFree() || (wasFree && before != cursor)) {
             end.stirred(this);
         }
+        if (wasFree && isFree() && before != cursor) {
+            end.moveOn(this);
+        }
         if (wasFree != isFree()) {
             if (wasFree) {
                 end.unlist(this);

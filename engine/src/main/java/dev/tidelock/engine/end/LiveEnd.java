@@ -100,6 +100,9 @@ public abstract class LiveEnd {
     /** The number of the last round to hold the end. */
     public long lastRound;
 
+    /** Null until an item of its region has been stuck, and at all but sources. */
+    public Waiter.@Nullable Listener listener;
+
     // Kept by the region's offers.
     public final List<Lane> unreportedLanes = new ArrayList<>(0);
     public boolean unreported;
@@ -119,6 +122,9 @@ public abstract class LiveEnd {
     private @Nullable Lane last;
     private @Nullable Value heldContent;
     private @Nullable Sifting sifting;
+
+    /** Null unless a lane has slept since the port was last empty. */
+    private @Nullable LaneOrder order;
 
     // A search asks for the choices in order, so it goes on from the last.
     private @Nullable Lane chosen;
@@ -184,7 +190,26 @@ public abstract class LiveEnd {
         return first != null;
     }
 
+    /** Null unless it is the output of a bag or pool. */
+    public @Nullable RackLane rackLane() {
+        return null;
+    }
+
+    /** How many of its free lanes do not {@linkplain dev.tidelock.automaton.match.Stuck sleep}. */
+    public int awakeLanes() {
+        return order == null ? freeLanes : order.awake();
+    }
+
+    void setAsleep(Lane lane, boolean asleep) {
+        order = order == null ? new LaneOrder(first) : order;
+        order.put(lane, asleep);
+    }
+
+    /** Its free lanes, longest waiting first, but those that sleep last. */
     public @Nullable Lane choice(int choice) {
+        if (order != null) {
+            return order.get(choice);
+        }
         if (choice == 0) {
             return first;
         }
@@ -435,6 +460,30 @@ public abstract class LiveEnd {
         }
     }
 
+    /** The lane, which was free and still is, has another first item. */
+    void moveOn(Lane lane) {
+        noteLeaving(lane);
+        noteArrival(lane);
+    }
+
+    private void noteArrival(Lane lane) {
+        if (order != null) {
+            order.put(lane, false);
+        }
+        if (listener != null && !definition.isRack()) {
+            listener.arrived(new Waiter(lane, null));
+        }
+    }
+
+    private void noteLeaving(Lane lane) {
+        if (order != null) {
+            order.remove(lane);
+        }
+        if (listener != null && !definition.isRack()) {
+            listener.left(new Waiter(lane, null));
+        }
+    }
+
     void list(Lane lane) {
         list(lane, region.context.ticket());
     }
@@ -462,9 +511,12 @@ public abstract class LiveEnd {
         } else {
             lane.next.previous = lane;
         }
+        noteArrival(lane);
     }
 
     void unlist(Lane lane) {
+        noteLeaving(lane);
+        order = order == null || order.isEmpty() ? null : order;
         freeLanes--;
         chosen = null;
         if (lane.previous == null) {

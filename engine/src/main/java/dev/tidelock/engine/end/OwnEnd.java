@@ -1,6 +1,7 @@
 package dev.tidelock.engine.end;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.store.Effect;
@@ -178,7 +179,11 @@ public abstract class OwnEnd extends LiveEnd {
         Lane lane = use.lane();
         checkState(lane == null || lane.position() == use.index(), "%s is used out of order", definition);
         Effect.Use effect = effect(use);
-        region.part.write(reference == null ? effect : reference);
+        if (lane instanceof RackLane rack) {
+            rack.give();
+        } else {
+            region.part.write(reference == null ? effect : reference);
+        }
         reference = null;
         witness(use, 1);
         applied(use, effect, false);
@@ -208,14 +213,15 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     /**
-     * For how many steps its free lanes would take turns in their present order, and leave so many places. It may be too few, if each
+     * For how many steps its lanes that are awake would take turns in their present order, and leave so many places. It may be too few, if each
      * would not get two.
      */
     public long stepsInTurn(long placesLeft) {
-        long steps = freeLanes == 0 || freeLanes > MOST_LANES_IN_TURN ? 0 : free - placesLeft;
-        int turn = 0;
-        for (Lane lane = first(); lane != null && steps > 0; lane = lane.next) {
-            long most = Math.min(lane.free(), Integer.MAX_VALUE) * freeLanes + turn++;
+        int lanes = awakeLanes();
+        long steps = lanes == 0 || lanes > MOST_LANES_IN_TURN ? 0 : free - placesLeft;
+        for (int turn = 0; turn < lanes && steps > 0; turn++) {
+            Lane lane = requireNonNull(choice(turn));
+            long most = Math.min(lane.free(), Integer.MAX_VALUE) * lanes + turn;
             steps = lane.isHeld() || lane.free() < 2 ? 0 : Math.min(steps, most);
         }
         return steps;

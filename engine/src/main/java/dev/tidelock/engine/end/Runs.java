@@ -158,7 +158,7 @@ public final class Runs {
 
     /** Advances the lanes in the order of their last steps, which is the order in which they wait afterwards. */
     private static void deal(Hold run, List<Portion> portions) {
-        Lane[] lanes = new Lane[Math.min(run.end().freeLanes, run.steps())];
+        Lane[] lanes = new Lane[Math.min(run.end().awakeLanes(), run.steps())];
         Arrays.setAll(lanes, turn -> requireNonNull(run.end().choice(turn)));
         for (int last = run.steps() - lanes.length; last < run.steps(); last++) {
             int turn = last % lanes.length;

@@ -201,7 +201,7 @@ public final class KeyedBuffer extends Region {
     /** For its first output to report. Only what is ready to leave has an age. */
     public PartReport.@Nullable Delay delay(BufferEnd firstOutput) {
         return firstOutput.delay(
-                store.held(),
+                kind.waitsByDesign() ? 0 : store.held(),
                 table.queues.subList(store.inputs(), table.queues.size() - 1).stream()
                         .mapToLong(Queue::ageMillis)
                         .reduce(kind.hiddenAgeMillis(), Math::max),

@@ -36,6 +36,8 @@ interface Kind {
             case Primitive.Join join -> new Join(join, table);
             case Primitive.Mailbox mailbox -> new Mailbox(mailbox, table);
             case Primitive.Log log -> new Log(log, table);
+            case Primitive.Bag _ -> new Bag(table).start();
+            case Primitive.Pool pool -> new Pool(pool, table).start();
             case Primitive.Jobs jobs -> new Jobs(jobs, table, trail.get());
         };
     }
@@ -43,7 +45,7 @@ interface Kind {
     /** {@link Table#dueNanos} has changed. It must write nothing here. */
     default void reorderWaits() {}
 
-    /** A step has used that end, with that item if this leader knows it. It must write nothing here. */
+    /** A step has used that end, with that item if this leader knows it. It must write nothing here, unless no round can use the buffer. */
     default void used(int end, long stepId, @Nullable Value item) {}
 
     /** See {@link KeyedBuffer#noteTake}. It must write nothing here. */
@@ -134,6 +136,11 @@ interface Kind {
     /** How long something has waited inside for a reader, if that is longer than its outlets show. What waits by design has no age. */
     default long hiddenAgeMillis() {
         return 0;
+    }
+
+    /** Whether its items are no backlog, however many there are. */
+    default boolean waitsByDesign() {
+        return false;
     }
 
     /** Adds what it holds: all of it, or that of one key. */

@@ -165,7 +165,7 @@ final class RowPager extends Occupant.Paged {
     }
 
     private boolean isWorthEvicting() {
-        return store.heapItemBytes() > store.rowHeapBytes() / LEAST_PART_EVICTED;
+        return !store.definition.isRack() && store.heapItemBytes() > store.rowHeapBytes() / LEAST_PART_EVICTED;
     }
 
     private long keptBytes() {

@@ -1,5 +1,8 @@
 package dev.tidelock.engine.negotiate;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.PartReport;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Step.Blockage}s that a view's searches have met. Each stands until one of its items has left, or a like step has fired with
@@ -21,8 +25,11 @@ import java.util.stream.IntStream;
  */
 final class Blockages {
     /** An end's item. A buffer's has that number. */
-    private record Item(LiveEnd end, long index, long fingerprint) {
+    private record Item(LiveEnd end, long index, long fingerprint, Rack.@Nullable Held held) {
         boolean stays() {
+            if (held != null) {
+                return requireNonNull(end.rackLane()).rack().contains(held);
+            }
             if (end.kind() == End.Kind.CELL) {
                 return LiveEnd.fingerprint(end.content()) == fingerprint;
             }
@@ -49,11 +56,18 @@ final class Blockages {
                 LiveEnd end = view.end(index);
                 Lane lane = end.first();
                 Value item = end.kind() == End.Kind.CELL ? searched.cell(index) : searched.item(index, 0);
-                items.add(new Item(end, lane == null ? -1 : lane.cursor, LiveEnd.fingerprint(item)));
+                items.add(new Item(
+                        end,
+                        lane == null ? -1 : lane.cursor,
+                        LiveEnd.fingerprint(item),
+                        met.picks().get(index)));
             }
             Note note = new Note(items, met.refusedPut(), met.fault());
             if (note.stands()) {
                 notes.put(met.ends(), note);
+                met.picks()
+                        .forEach((end, held) ->
+                                requireNonNull(view.end(end).rackLane()).suspect(held));
                 items.getFirst().end().region.part.noteNews();
             }
         }

@@ -104,16 +104,22 @@ final class Finder {
                 step.limit(region.part.budget.stepBytes());
                 step.wantOptions(withOptions);
                 step.propose(true);
-                boolean found = view.automaton.next(step, allowance);
-                place.leave();
-                view.blockages.collect(view, view, step);
-                if (!found) {
-                    refuseUndecided();
-                }
-                return found;
+                do {
+                    view.sleepers.prepare(step, allowance);
+                    boolean found = view.automaton.next(step, allowance);
+                    view.blockages.collect(view, view, step);
+                    if (view.sleepers.conclude(step, found, null, allowance)) {
+                        place.leave();
+                        if (!found) {
+                            refuseUndecided();
+                        }
+                        return found;
+                    }
+                } while (!allowance.runsOut(0));
             } catch (Patience.RanOut _) {
-                slow = true;
+                view.sleepers.collect(step, null, allowance);
             }
+            slow = true;
         }
         // The last step's values must not stay alive while the region waits behind many others.
         step = new Step();
@@ -128,9 +134,7 @@ final class Finder {
     /** The lane whose item or room the step has chosen at an end. */
     @Nullable
     Lane lane(int end, int choice) {
-        return snapshot == null || !view.end(end).kind().source()
-                ? view.end(end).choice(choice)
-                : snapshot.lane(end, choice);
+        return snapshot == null || !view.end(end).kind().source() ? view.lane(end, choice) : snapshot.lane(end, choice);
     }
 
     void noteNews() {
@@ -149,6 +153,7 @@ final class Finder {
     private void searchAside() {
         region.context.count(Counter.SEARCHES_ASIDE);
         Host host = region.context.host;
+        view.sleepers.prepareAside(step, allowance.renew(view.size()));
         Snapshot seen = new Snapshot(view);
         Step next = step;
         searchedWithinBytes = region.part.budget.stepBytes();
@@ -170,18 +175,24 @@ final class Finder {
     private void searched(@Nullable Found found) {
         search = null;
         boolean woken = view.releaseWakes();
+        if (found == null || cancelled) {
+            view.sleepers.collect(step, requireNonNull(snapshot), allowance.renew(view.size()));
+        }
+        boolean stands = found != null
+                && !cancelled
+                && view.sleepers.conclude(step, found.step(), requireNonNull(snapshot), allowance.renew(view.size()));
         slow = found != null && !allowance.covers(found.tookNanos());
-        unchecked = found != null && found.step();
+        unchecked = found != null && found.step() && stands;
         if (unchecked) {
             watch.schedule();
         } else {
             place.leave();
         }
-        foundNone = !woken && !unchecked && found != null;
+        foundNone = !woken && !unchecked && stands;
         if (found != null && !cancelled) {
             view.blockages.collect(view, requireNonNull(snapshot), step);
         }
-        if (found != null && !unchecked && !cancelled && region.part.isRunning()) {
+        if (stands && !unchecked && region.part.isRunning()) {
             refuseUndecided();
         }
         region.schedule();

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.turn.Chain;
@@ -58,6 +59,11 @@ class Outlook implements Ends {
     @Override
     public @Nullable Value item(int end, int choice) {
         return view.item(end, choice);
+    }
+
+    @Override
+    public @Nullable Rack rack(int end) {
+        return view.rack(end);
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.turn.Context;
@@ -91,6 +92,7 @@ final class Planner {
             if (!redate(view) && view.attempts.admit(view.finder.step)) {
                 view.automaton.accept();
                 view.blockages.noteStep(view, view.finder.step);
+                view.sleepers.noteStep(view.finder.step);
                 return true;
             }
         }
@@ -218,6 +220,9 @@ final class Planner {
             return Hold.optional(end, Hold.Role.USE, null, place, stepId, value);
         }
         Lane lane = end.definition.lossy() ? null : view.finder.lane(step.end(use), step.choice(use));
+        if (lane instanceof RackLane rack) {
+            rack.choose(requireNonNull(step.pick(step.end(use))));
+        }
         return Hold.use(end, lane, place, stepId, value, step.refusal());
     }
 

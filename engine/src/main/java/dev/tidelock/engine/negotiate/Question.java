@@ -1,6 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.model.End;
@@ -34,13 +35,20 @@ record Question(int port, Ends ends, IntPredicate expected) {
         for (Value item; ready && kind.source() && (item = ends.item(end, items.size())) != null; ) {
             items.add(item);
         }
-        return new State(ready, ends.certain(end), items, ready && kind == End.Kind.CELL ? ends.cell(end) : null);
+        Rack rack = ends.rack(end);
+        return new State(
+                ready,
+                ends.certain(end),
+                items,
+                rack == null ? null : rack.snapshot(),
+                ready && kind == End.Kind.CELL ? ends.cell(end) : null);
     }
 
     private record State(
             boolean ready,
             boolean certain,
             List<Value> items,
+            @Nullable Rack rack,
             @Nullable Value content) {}
 
     private record Copy(List<State> states) implements Ends {
@@ -68,6 +76,11 @@ record Question(int port, Ends ends, IntPredicate expected) {
         public @Nullable Value item(int end, int choice) {
             List<Value> items = states.get(end).items();
             return choice < items.size() ? items.get(choice) : null;
+        }
+
+        @Override
+        public @Nullable Rack rack(int end) {
+            return states.get(end).rack();
         }
 
         @Override

@@ -59,7 +59,7 @@ final class RunFinder {
             } else if (!inRound && end instanceof OwnEnd own) {
                 // With a join, the item that a step uncovers at one writer could enable a rival before the next
                 // writer's turn.
-                boolean mayEnableRival = end.kind().source() && end.freeLanes > 1 && view.automaton.hasJoins();
+                boolean mayEnableRival = end.kind().source() && end.awakeLanes() > 1 && view.automaton.hasJoins();
                 steps = mayEnableRival ? 1 : Math.min(steps, own.stepsInTurn(own.reserved));
             } else {
                 steps = Math.min(steps, lane == null ? 1 : lane.freeInARow());
@@ -72,6 +72,7 @@ final class RunFinder {
     private static boolean isUnwatched(View view) {
         return !view.finder.foundAside()
                 && view.attempts.isUncontested()
+                && !view.sleepers.areBeingWoken()
                 && view.end(0).region.part.tracers.isEmpty();
     }
 
@@ -82,10 +83,10 @@ final class RunFinder {
         LiveEnd source = view.end(view.finder.step.end(0));
         List<Value> items = new ArrayList<>(mostSteps);
         for (long leftBytes = mostBytes; items.size() < mostSteps; ) {
-            Lane lane = requireNonNull(source.choice(items.size() % source.freeLanes));
+            Lane lane = requireNonNull(source.choice(items.size() % source.awakeLanes()));
             Value item = items.isEmpty()
                     ? lane.item(lane.cursor)
-                    : lane.itemForStep(lane.cursor + items.size() / source.freeLanes);
+                    : lane.itemForStep(lane.cursor + items.size() / source.awakeLanes());
             leftBytes -= Runs.weight(item);
             if (leftBytes < 0 || !(items.isEmpty() || view.automaton.repeatsWith(item))) {
                 break;

@@ -1,9 +1,13 @@
 package dev.tidelock.engine.negotiate;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -32,6 +36,8 @@ final class Snapshot implements Ends {
             boolean free,
             long since,
             List<Head> heads,
+            int awake,
+            @Nullable Rack rack,
             @Nullable Value cell,
             int cellRoom) {}
 
@@ -105,7 +111,7 @@ final class Snapshot implements Ends {
 
     @Override
     public long since(int end, int choice) {
-        return states.get(end).heads().get(choice).since();
+        return head(end, choice).since();
     }
 
     @Override
@@ -119,15 +125,36 @@ final class Snapshot implements Ends {
         return states.get(end).cell();
     }
 
+    @Override
+    public @Nullable Rack rack(int end) {
+        return states.get(end).rack();
+    }
+
+    @Override
+    public int awake(int end) {
+        return states.get(end).awake();
+    }
+
     Lane lane(int source, int choice) {
-        return states.get(source).heads().get(choice).lane();
+        return head(source, choice).lane();
+    }
+
+    /** Whether the source still has that item. */
+    boolean stillHas(int source, int choice, Rack.@Nullable Held held) {
+        return held == null
+                ? head(source, choice).waits()
+                : requireNonNull(view.rack(source)).contains(held);
+    }
+
+    private Head head(int source, int choice) {
+        return states.get(source).heads().get(rack(source) == null ? choice : 0);
     }
 
     /** Whether all that the step uses or relies on is still as it was. */
     boolean stillAllows(Step step) {
         for (int use = 0; use < step.uses(); use++) {
             Value item = step.value(use);
-            if (!stillTakesPart(step.end(use), step.choice(use))
+            if (!stillTakesPart(step, step.end(use), step.choice(use))
                     || (item != null && !hasKeptRoom(step.end(use), item))) {
                 return false;
             }
@@ -139,7 +166,7 @@ final class Snapshot implements Ends {
         }
         return IntStream.range(0, step.reasons()).map(step::reason).allMatch(this::isUnchanged)
                 && IntStream.range(0, step.partners())
-                        .allMatch(index -> stillTakesPart(step.partner(index), step.partnerChoice(index)));
+                        .allMatch(index -> stillTakesPart(step, step.partner(index), step.partnerChoice(index)));
     }
 
     private boolean hasKeptRoom(int end, Value item) {
@@ -151,10 +178,10 @@ final class Snapshot implements Ends {
         return view.groupRoom(answer.getKey().getKey(), answer.getKey().getValue()) > answer.getValue();
     }
 
-    private boolean stillTakesPart(int end, int choice) {
+    private boolean stillTakesPart(Step step, int end, int choice) {
         State then = states.get(end);
         boolean same = view.end(end).kind().source()
-                ? then.heads().get(choice).waits()
+                ? stillHas(end, choice, step.pick(end))
                 : Objects.equals(then.cell(), content(end)) && then.cellRoom() <= view.cellRoom(end);
         return same && view.ready(end);
     }
@@ -163,7 +190,10 @@ final class Snapshot implements Ends {
     boolean isDeserted() {
         List<Head> heads =
                 states.stream().flatMap(state -> state.heads().stream()).toList();
-        return !heads.isEmpty() && heads.stream().noneMatch(Head::waits);
+        return !heads.isEmpty()
+                && heads.stream()
+                        .noneMatch(head ->
+                                head.lane() instanceof RackLane ? head.lane().isFree() : head.waits());
     }
 
     private boolean isUnchanged(int end) {
@@ -173,11 +203,17 @@ final class Snapshot implements Ends {
                 && then.certain() == now.certain()
                 && then.free() == now.free()
                 && Objects.equals(then.cell(), now.cell())
+                && changes(then) == changes(now)
                 && then.heads().size() == now.heads().size()
                 && then.heads().stream().allMatch(Head::waits);
     }
 
+    private static long changes(State state) {
+        return state.rack() == null ? 0 : state.rack().changes();
+    }
+
     private State now(int index) {
+        Rack rack = view.rack(index);
         LiveEnd end = view.end(index);
         List<Head> heads = new ArrayList<>(0);
         for (Lane lane; end.kind().source() && (lane = end.choice(heads.size())) != null; ) {
@@ -190,6 +226,8 @@ final class Snapshot implements Ends {
                 !view.drops(index),
                 view.since(index),
                 heads,
+                view.awake(index),
+                rack == null ? null : rack.snapshot(),
                 content(index),
                 view.cellRoom(index));
     }

@@ -2,12 +2,14 @@ package dev.tidelock.engine.negotiate;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
@@ -27,6 +29,7 @@ final class View implements Ends {
     final Survey survey;
     final Waits waits;
     final Blockages blockages = new Blockages();
+    final Sleepers sleepers;
 
     final List<LiveEnd> bufferEnds;
 
@@ -54,6 +57,7 @@ final class View implements Ends {
         this.bufferEnds = Arrays.stream(ends)
                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
                 .toList();
+        this.sleepers = new Sleepers(this, region);
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
         this.attempts = new Attempts(this, negotiation.absentRivals, negotiation.lender);
@@ -73,8 +77,15 @@ final class View implements Ends {
         return Arrays.stream(ends);
     }
 
+    /** The lane of a search's choice. All of a rack's are in one. */
+    @Nullable
+    Lane lane(int end, int choice) {
+        return ends[end].choice(ends[end].definition.isRack() ? 0 : choice);
+    }
+
     void wake(int end) {
         finder.noteNews();
+        sleepers.noteChange(end);
         if (heldWakes == null) {
             automaton.wake(end);
         } else {
@@ -167,19 +178,30 @@ final class View implements Ends {
 
     @Override
     public long since(int end) {
-        Lane first = ends[end].first();
+        Lane first = ends[end].choice(0);
         return first == null ? ends[end].servedTicket : first.since;
     }
 
     @Override
     public long since(int end, int choice) {
-        return requireNonNull(ends[end].choice(choice)).since;
+        return requireNonNull(lane(end, choice)).since;
     }
 
     @Override
     public @Nullable Value item(int end, int choice) {
         Lane lane = ends[end].choice(choice);
         return lane == null ? null : lane.item(lane.cursor);
+    }
+
+    @Override
+    public @Nullable Rack rack(int end) {
+        RackLane lane = ends[end].rackLane();
+        return lane == null ? null : lane.rack();
+    }
+
+    @Override
+    public int awake(int end) {
+        return ends[end].awakeLanes();
     }
 
     @Override

@@ -255,8 +255,11 @@ final class Waits {
         this.view = view;
         this.sightings = new Sightings(view, this::passedSince);
         this.rotation = new Rotation(view, context, this::planAfresh);
-        this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(
-                region.part.store.part().settings().patienceMs());
+        // A bag or pool gives its oldest item that can flow, and keeps none back for a request that cannot.
+        this.patienceNanos = view.ends().anyMatch(end -> end.definition.isRack())
+                ? 0
+                : TimeUnit.MILLISECONDS.toNanos(
+                        region.part.store.part().settings().patienceMs());
         long usualNanos = TimeUnit.MILLISECONDS.toNanos(Settings.DEFAULT.patienceMs());
         this.review = new Chore(work -> context.timers.after(patienceNanos / REVIEWS_IN_PATIENCE, work), this::review);
         boolean hasFarBuffers = region.part.isSpread

@@ -3,12 +3,14 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.engine.FirstItem;
 import dev.tidelock.engine.FirstItem.State;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
@@ -82,6 +84,11 @@ final class FirstItems {
         if (end.kind() == End.Kind.CELL) {
             return Optional.of(found(end.store.content(), end.store.contentStep()));
         }
+        RackLane rack = end.rackLane();
+        Rack.Held front = rack == null ? null : rack.front();
+        if (front != null) {
+            return Optional.of(found(front.item, front.number));
+        }
         var items = end.store.items();
         if (items.loadedEnd() > items.start()) {
             return Optional.of(found(items.at(items.start()), items.start()));
@@ -146,6 +153,10 @@ final class FirstItems {
                 DeadLetter.byOperator(id)
                         + blockage.map(met -> ", after " + met.error()).orElse(""),
                 stepId);
+        RackLane rack = end.rackLane();
+        if (rack != null) {
+            rack.choose(requireNonNull(rack.front()));
+        }
         end.region.fire(List.of(
                 Hold.use(end, end.first(), 0, stepId, end.kind() == End.Kind.CELL ? null : item, null),
                 letters.sink(0, stepId, letter)));

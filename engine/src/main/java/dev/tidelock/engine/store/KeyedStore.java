@@ -177,7 +177,7 @@ public final class KeyedStore {
 
     /** As {@link #bytes}, without what it keeps for its own purposes. */
     public long itemBytes() {
-        return heapItemBytes + sum(this::liveBytes);
+        return heapItemBytes - rackBytes() + sum(this::liveBytes);
     }
 
     /** Of the values in it, on disk or not. */
@@ -199,7 +199,7 @@ public final class KeyedStore {
      * from its shelf. Those share no objects with the index, so they take half as much again.
      */
     public long excessBytes() {
-        return rows.hasShelves() ? bareRowBytes * 3 / 2 : 0;
+        return rows.hasShelves() ? bareRowBytes * 3 / 2 + rackBytes() : 0;
     }
 
     /** The sizes of the rows' items that are not paged out. */
@@ -212,9 +212,14 @@ public final class KeyedStore {
         return pagedBytes;
     }
 
+    /** A rack pages no item out, so those in its rows count as its backlog. */
+    private long rackBytes() {
+        return definition.isRack() ? heapItemBytes : 0;
+    }
+
     long liveBytes(Items queue) {
         if (queue.equals(outer.getLast().items())) {
-            return pagedBytes + queues.pagedBytes() + queues.looseBytes();
+            return pagedBytes + rackBytes() + queues.pagedBytes() + queues.looseBytes();
         }
         return definition instanceof Primitive.Jobs && queue.equals(face().items()) ? 0 : queue.bytes();
     }

@@ -47,6 +47,8 @@ public enum Counter {
     POOLED_HOLDS,
     POOL_VERDICTS,
     SEARCHES_ASIDE,
+    /** A put or an item of a bag is proved stuck, and goes to sleep. */
+    SLEEPS,
     OUTDATED_SEARCHES,
     TREE_CHANGES,
     LINKS_LOST,

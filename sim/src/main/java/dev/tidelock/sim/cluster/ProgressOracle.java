@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Step;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,12 +170,22 @@ final class ProgressOracle {
 
     /** Items that a reachable writing half has saved are as good as here. */
     private @Nullable Value head(EndStore pop) {
+        if (pop.end().isRack()) {
+            return racked(pop).values().stream().findFirst().orElse(null);
+        }
         if (pop.keyed() != null && pop.items().size() == 0) {
             return null;
         }
         return withHead(pop)
                 .map(end -> world.chunks.item(end.items(), pop.items().start()))
                 .orElse(null);
+    }
+
+    /** The items of a bag or pool, by their numbers. */
+    static SortedMap<Long, Value> racked(EndStore pop) {
+        SortedMap<Long, Value> items = new TreeMap<>();
+        Objects.requireNonNull(pop.keyed()).rows().stream().forEach(row -> items.put(row.id, row.heapItems.getFirst()));
+        return items;
     }
 
     private Optional<EndStore> withHead(EndStore pop) {
@@ -216,6 +228,10 @@ final class ProgressOracle {
         @Override
         public int groupRoom(int index, Value item) {
             KeyedStore join = Objects.requireNonNull(ends.get(index).keyed());
+            if (join.definition instanceof Primitive.Pool pool) {
+                String id = new Keys(pool.key()).of(item);
+                return join.rows().stream().anyMatch(row -> row.key.equals(id)) ? DUPLICATE : AMPLE;
+            }
             String key = new Keys(((Primitive.Join) join.definition).key()).of(item);
             int input = join.outer.indexOf(ends.get(index));
             long lacking = join.rows().stream()
@@ -225,6 +241,17 @@ final class ProgressOracle {
             return lacking > ends.get(index).items().size()
                     ? AMPLE
                     : (int) Math.max(0, join.buffer.capacity() - join.held());
+        }
+
+        @Override
+        public @Nullable Rack rack(int index) {
+            EndStore stored = ends.get(index);
+            if (!stored.end().isRack()) {
+                return null;
+            }
+            Rack rack = new Rack(Objects.requireNonNull(stored.keyed()).definition);
+            racked(stored).forEach(rack::add);
+            return rack;
         }
 
         @Override
@@ -292,7 +319,7 @@ final class ProgressOracle {
         /** How long a read of the end's first item has taken so far. */
         long readingNanos(int index) {
             EndStore pop = ends.get(index);
-            return pop.end().kind() == End.Kind.POP && head(pop) != null
+            return pop.end().kind() == End.Kind.POP && !pop.end().isRack() && head(pop) != null
                     ? world.disk.readingNanos(
                             withHead(pop).orElseThrow().items(), pop.items().start())
                     : 0;

@@ -1,8 +1,11 @@
 package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
@@ -144,10 +147,14 @@ final class RefusalOracle {
         /** By end of a buffer or cell. Empty stands for nothing, and for what came after the timeout. */
         private final Map<Integer, Set<Optional<Supply>>> seen = new TreeMap<>();
 
+        /** Likewise for each item of a bag or pool, by its end and number. */
+        private final Table<Integer, Long, Set<Optional<Supply>>> racked = TreeBasedTable.create();
+
         private final Map<Integer, Long> limits = new HashMap<>();
         private final Map<Integer, Long> firstPositions = new HashMap<>();
         private final Set<Integer> usedBuffers = new HashSet<>();
         private boolean hasBusyCell;
+        private boolean hasLooked;
         private boolean isEnding;
 
         Watch(Lane lane, Ask ask, int group, ProgressOracle.State state) {
@@ -168,10 +175,30 @@ final class RefusalOracle {
                 End definition = state.ends.get(end).end();
                 if (definition.kind() == End.Kind.CELL) {
                     note(end, state.cell(end) != null, state.cell(end));
+                } else if (definition.isRack()) {
+                    noteRack(state, end);
                 } else if (isBuffer(definition)) {
                     state.heads(end).forEach(head -> note(head.end(), true, head.value()));
                 }
             }
+        }
+
+        private void noteRack(ProgressOracle.State state, int end) {
+            Map<Long, Value> items = ProgressOracle.racked(state.ends.get(end));
+            items.forEach((number, item) -> {
+                if (!racked.contains(end, number)) {
+                    racked.put(end, number, new LinkedHashSet<>(hasLooked ? Set.of(Optional.empty()) : Set.of()));
+                }
+                requireNonNull(racked.get(end, number)).add(Optional.of(new Supply(end, item)));
+            });
+            racked.row(end).forEach((number, line) -> {
+                if (!items.containsKey(number)) {
+                    usedBuffers.add(end);
+                }
+                if (!items.containsKey(number) || !state.certain(end)) {
+                    line.add(Optional.empty());
+                }
+            });
         }
 
         private static boolean isBuffer(End end) {
@@ -180,11 +207,12 @@ final class RefusalOracle {
 
         void look(ProgressOracle.State state) {
             noteSupplies(state);
+            hasLooked = true;
             for (int end = 0; end < state.ends.size(); end++) {
                 End definition = state.ends.get(end).end();
                 if (definition.kind() == End.Kind.CELL) {
                     hasBusyCell |= !state.ready(end);
-                } else if (isBuffer(definition)) {
+                } else if (isBuffer(definition) && !definition.isRack()) {
                     lookAtBuffer(state, end);
                 }
             }
@@ -232,6 +260,7 @@ final class RefusalOracle {
             // Another shard cannot know of a request before its offer has come.
             long knownNanos = ask.deadlineNanos - (first.fragments.size() == 1 ? 0 : region.roundTripNanos());
             List<Set<Optional<Supply>>> lines = new ArrayList<>(seen.values());
+            lines.addAll(racked.values());
             lanes.forEach((other, asks) -> {
                 int end = portIn(first, other);
                 if (end >= 0 && !other.equals(lane)) {

@@ -1,6 +1,8 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
@@ -162,6 +164,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    static Scenario drawRacks(SplittableRandom random) {
+        Connector connector = RackScenarios.draw(random);
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
     static Scenario drawWayToWork(SplittableRandom random) {
         Connector connector = KeyedScenarios.drawWayToWork(random);
         return new Scenario(connector, placeAtRandom(connector, 1, random));
@@ -284,7 +291,16 @@ record Scenario(Connector connector, Plan plan) {
         connector.nodes().stream()
                 .filter(node -> !node.contains("/") && random.nextInt(5) > 0)
                 .forEach(node -> shards.put(node, random.nextInt(count)));
-        return plan(connector, deployment, shards, count);
+        while (true) {
+            try {
+                return plan(connector, deployment, shards, count);
+            } catch (PlanException e) {
+                if (shards.isEmpty() || !String.valueOf(e.getMessage()).startsWith("placement may not cut")) {
+                    throw e;
+                }
+                shards.remove(Iterables.get(shards.keySet(), random.nextInt(shards.size())));
+            }
+        }
     }
 
     private static Plan plan(Connector connector, long deployment, Map<String, Integer> shards, int count) {

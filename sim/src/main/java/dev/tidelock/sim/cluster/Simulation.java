@@ -202,6 +202,36 @@ public final class Simulation {
         });
     }
 
+    /**
+     * On a connector with bags, pools or guards, whose put ports have more clients than usual, so that some pass others. Of six seeds, one has no faults,
+     * one has clients that poll, one has restores, and one has tiny limits.
+     */
+    public static Summary runRacks(long seed) {
+        int course = Math.floorMod(seed, 6);
+        Function<SplittableRandom, Scenario> draw =
+                course == 3 ? random -> Scenario.drawRacks(random).withTinyLimits(random) : Scenario::drawRacks;
+        return run(seed, Pace.ERRATIC, draw, simulation -> {
+            World world = simulation.world;
+            SplittableRandom random = simulation.random;
+            simulation.drains = false;
+            simulation.spareWork = HistoryChecker.DEFAULT_SPARE_WORK / 20;
+            for (Connector.Port port : simulation.scenario.ports()) {
+                for (int more = port.operation() == Operation.PUT ? random.nextInt(3) : 0; more > 0; more--) {
+                    world.clients.add(new Client(world, port, random.split()));
+                }
+            }
+            if (course == 3) {
+                world.limiter.start(seed % 4 == 1 ? random.nextInt(3) : Long.MAX_VALUE);
+            }
+            return switch (course) {
+                case 0 -> simulation.runWithoutFaults();
+                case 1 -> simulation.runWithPolls(seed % 4 == 1);
+                case 2 -> simulation.runWithFaults(new Restorer(world, random.split(), true)::stop);
+                default -> simulation.runWithFaults(() -> {});
+            };
+        });
+    }
+
     /** On a connector whose fragments fold. One seed in eight is as {@link #runTimed}, and the others as {@link #run}. */
     public static Summary runFolded(long seed) {
         Function<SplittableRandom, Scenario> draw = seed % 5 < 2 ? FoldedScenarios::drawDeep : FoldedScenarios::draw;

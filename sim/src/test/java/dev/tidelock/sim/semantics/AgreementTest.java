@@ -3,6 +3,7 @@ package dev.tidelock.sim.semantics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.model.Connector;
@@ -60,6 +61,13 @@ class AgreementTest {
         cases.runMixed(CASES, this::runWithDoubts);
         cases.runMixed(CASES, this::runWithLatitude);
         assertThat(cases.seen()).contains("cut", "step with reasons", "refusal", "dead letter");
+    }
+
+    @Test
+    void aBagOrPoolGivesItsOldestItemThatCanFlow() {
+        cases.runWithRacks(CASES, this::runWithEverythingKnown);
+        cases.runWithRacks(CASES, this::runOnAnyContents);
+        assertThat(cases.seen()).contains("an older item stays", "step with reasons", "refusal", "dead letter", "idle");
     }
 
     @Test
@@ -150,6 +158,25 @@ class AgreementTest {
         }
     }
 
+    private void runOnAnyContents(Connector connector, Random random) {
+        Deployment deployment = new Deployment(connector, random);
+        World world = new World(deployment, deployment.reference.initial(), List.of());
+        Step step = new Step();
+        for (int round = 0; round < ROUNDS / 2; round++) {
+            for (int i = 0; i < 2 * connector.ports().size(); i++) {
+                world = world.disturbed(random);
+            }
+            for (var region : deployment.regions.entrySet()) {
+                Window window = new Window(region.getValue(), world);
+                if (window.automaton.next(step)) {
+                    checkAllowed(world, region.getKey(), window.ends, step);
+                } else {
+                    checkIdle(world, region.getKey());
+                }
+            }
+        }
+    }
+
     private static World show(World world, Map<Integer, Window> windows, int firedRegion, BitSet used) {
         windows.forEach((region, window) -> window.show(world, region == firedRegion ? used : new BitSet()));
         return world;
@@ -230,6 +257,12 @@ class AgreementTest {
         Reference reference = world.deployment().reference;
         Effect effect = world.effect(step, ends);
         assertThat(used(step).cardinality()).isEqualTo(step.uses());
+        for (int end = 0; end < ends.size(); end++) {
+            if (step.pick(end) instanceof Rack.Held held
+                    && held.number > world.entries(ends.get(end)).firstKey()) {
+                cases.count("an older item stays");
+            }
+        }
         End first = ends.get(step.end(0));
         End last = ends.get(step.end(step.uses() - 1));
         if (step.refusal() != null) {
@@ -241,8 +274,8 @@ class AgreementTest {
             checkRestCouldFire(world, first);
         } else if (last.kind() == End.Kind.PUSH && last.node() == End.NO_NODE) {
             cases.count("dead letter");
-            assertThat(step.value(1)).isEqualTo(world.offers(first).getFirst());
-            if (first.kind() == End.Kind.POP) {
+            assertThat(step.value(1)).isIn(world.offers(first));
+            if (first.kind() == End.Kind.POP && !first.isRack()) {
                 assertThat(reference.deadLetters(world.state()))
                         .as("%s", world)
                         .contains(world.deployment().buffer(first.name()));

@@ -47,6 +47,17 @@ final class Cases {
         });
     }
 
+    /** On connectors with bags and pools, and no other keyed buffers. */
+    void runWithRacks(long usualCases, BiConsumer<Connector, Random> property) {
+        runSeeds(usualCases, seed -> {
+            Connector connector = RandomConnectors.generateWithRacks(seed);
+            if (connector.channels().stream()
+                    .noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed && !keyed.isRack())) {
+                property.accept(connector, random(seed));
+            }
+        });
+    }
+
     private static Random random(long seed) {
         return new Random(seed * 0x9E3779B97F4A7C15L);
     }

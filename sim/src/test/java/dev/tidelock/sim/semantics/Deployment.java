@@ -4,6 +4,7 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Fragment;
@@ -12,6 +13,7 @@ import dev.tidelock.model.Primitive;
 import dev.tidelock.verify.reference.Reference;
 import dev.tidelock.verify.reference.State;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** A connector as the planner places it, with the way back from its ends to the reference's channels. */
 final class Deployment {
@@ -49,13 +52,16 @@ final class Deployment {
                 .filter(fragment -> numbers.containsKey(fragment.region()))
                 .forEach(fragment -> regions.computeIfAbsent(numbers.get(fragment.region()), _ -> new ArrayList<>())
                         .add(fragment));
-        for (int index = 0; index < connector.channels().size(); index++) {
-            name(index, connector.channels().get(index));
-        }
+        // A plan names its fifos first.
+        IntStream.range(0, connector.channels().size())
+                .boxed()
+                .sorted(Comparator.comparing(
+                        index -> connector.channels().get(index).primitive() instanceof Primitive.Keyed))
+                .forEach(index -> name(index, connector.channels().get(index)));
     }
 
     int buffer(String name) {
-        return Objects.requireNonNull(buffers.get(name), name);
+        return Objects.requireNonNull(buffers.get(Buffer.nameAt(name)), name);
     }
 
     State.Cell cell(String name) {
@@ -88,7 +94,7 @@ final class Deployment {
             if (pins.isEmpty()) {
                 throw e;
             }
-            // The planner refuses to cut a directed cycle.
+            // The planner refuses to cut a directed cycle, or the region of a bag or pool.
             return plan(connector, pins.subList(1, pins.size()));
         }
     }
@@ -110,6 +116,12 @@ final class Deployment {
         String name = first(channel.inputs()) + "->" + first(channel.outputs());
         if (channel.primitive() instanceof Primitive.Fifo) {
             buffers.put(unique(name), index);
+        } else if (channel.primitive() instanceof Primitive.Keyed) {
+            int exit = channel.primitive() instanceof Primitive.Pool ? index + 1 : index;
+            buffers.put(
+                    unique(first(channel.inputs()) + "->"
+                            + first(connector.channels().get(exit).outputs())),
+                    index);
         } else if (channel.primitive() instanceof Primitive.Rules rules) {
             for (int cell = 0; cell < rules.cells().size(); cell++) {
                 cells.put(unique(name + ":$" + rules.cells().get(cell).name()), new State.Cell(index, cell));

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.semantics;
 
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.model.End;
@@ -33,7 +34,9 @@ final class Window implements Ends {
         for (int index = 0; index < ends.size(); index++) {
             End end = ends.get(index);
             boolean news = next.waiting(end)
-                    && (!world.waiting(end) || !next.offers(end).equals(world.offers(end)));
+                    && (!world.waiting(end)
+                            || !next.offers(end).equals(world.offers(end))
+                            || !next.entries(end).equals(world.entries(end)));
             if (news || used.get(index)) {
                 since[index] = ++clock;
             }
@@ -52,6 +55,16 @@ final class Window implements Ends {
     @Override
     public boolean drops(int end) {
         return !world.waiting(ends.get(end));
+    }
+
+    @Override
+    public @Nullable Rack rack(int end) {
+        return ends.get(end).isRack() ? world.rack(ends.get(end)) : null;
+    }
+
+    @Override
+    public int groupRoom(int end, Value item) {
+        return world.holdsIdOf(ends.get(end), item) ? DUPLICATE : AMPLE;
     }
 
     @Override

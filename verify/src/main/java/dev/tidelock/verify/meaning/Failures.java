@@ -29,8 +29,12 @@ public final class Failures {
     /** Whether a channel evaluates an expression. */
     public static boolean canFail(Primitive primitive) {
         return switch (primitive) {
-            case Primitive.Filter _, Primitive.Transformer _, Primitive.Join _, Primitive.Jobs _, Primitive.Mailbox _ ->
-                true;
+            case Primitive.Filter _,
+                    Primitive.Transformer _,
+                    Primitive.Join _,
+                    Primitive.Jobs _,
+                    Primitive.Mailbox _,
+                    Primitive.Pool _ -> true;
             case Primitive.Rules automaton ->
                 automaton.rules().stream().flatMap(Failures::terms).anyMatch(term -> term instanceof Term.Cel);
             default -> false;
@@ -168,6 +172,10 @@ public final class Failures {
         try {
             KeyedModel.of(buffer, KeyedModel.Tickets.MADE_UP)
                     .check(wiring.wire(wire).index(), item);
+            if (buffer instanceof Primitive.Pool) {
+                // It may hold that id already.
+                return wiring.wire(wire).index() == Primitive.Pool.ADD;
+            }
             return !buffer.key().isEmpty() && Expression.overItem(buffer.key()).mayCostTooMuch(List.of(item));
         } catch (ExpressionFailure _) {
             return true;

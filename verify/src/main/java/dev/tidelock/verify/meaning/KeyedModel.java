@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What a delay, a join or jobs does, as functions of its {@link Entry entries}, which are numbered oldest first. The reference and the search both
  * use it. Time is only a lower bound: a {@linkplain #timeouts timeout} may happen whenever it is due, or stay away.
  */
-public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel, LogModel, MailboxModel {
+public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel, LogModel, MailboxModel, RackModel {
     /** As an entry's output: it is not ready to leave. */
     static final int INSIDE = -1;
 
@@ -154,6 +154,7 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
             case Primitive.Join join -> new JoinModel(join);
             case Primitive.Mailbox mailbox -> new MailboxModel(mailbox);
             case Primitive.Log log -> new LogModel(log);
+            case Primitive.Bag _, Primitive.Pool _ -> new RackModel(buffer);
             case Primitive.Jobs jobs -> new JobsModel(jobs, tickets);
         };
     }
@@ -166,6 +167,9 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
             throw new ExpressionFailure("the item cannot be part of another");
         }
     }
+
+    /** Fails if the input cannot use an item that passes the {@link #check} beside what is held before the step. */
+    public void checkBeside(SortedMap<Long, Entry> held, int input, Value item) throws ExpressionFailure {}
 
     /** For the items that one step brings, by input, which pass the {@link #check}. It is judged before the step. */
     public boolean hasRoom(SortedMap<Long, Entry> held, Map<Integer, Value> items) {
@@ -183,6 +187,11 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
                         first.getKey(),
                         render(first.getValue()),
                         first.getValue().sinceNs()));
+    }
+
+    /** All that the output may give, oldest first. Only a rack has more than one. */
+    public List<Offer> offers(SortedMap<Long, Entry> held, int output) {
+        return offer(held, output).stream().toList();
     }
 
     /** What the first output gives that client, if the buffer {@linkplain Primitive.Keyed#servesByName serves by name}. */

@@ -28,6 +28,7 @@ public record RuleScope(IntFunction<@Nullable Value> inputs, IntFunction<@Nullab
         return switch (guard) {
             case Guard.Equal equal -> Stream.concat(parts(equal.left()), parts(equal.right()));
             case Guard.Not not -> not.guards().stream().flatMap(RuleScope::parts);
+            case Guard.Fits fits -> fits.arguments().stream();
         };
     }
 
@@ -75,11 +76,21 @@ public record RuleScope(IntFunction<@Nullable Value> inputs, IntFunction<@Nullab
         return arguments;
     }
 
+    private boolean fits(Guard.Fits test) {
+        try {
+            return Values.same(
+                    apply(new Term.Cel(test.expression(), Guard.Fits.VARIABLES, test.arguments())), Value.json("true"));
+        } catch (ExpressionFailure _) {
+            return false;
+        }
+    }
+
     public boolean allHold(List<Guard> guards) throws ExpressionFailure {
         for (Guard guard : guards) {
             boolean holds = switch (guard) {
                 case Guard.Equal equal -> Values.same(value(equal.left()), value(equal.right()));
                 case Guard.Not not -> !allHold(not.guards());
+                case Guard.Fits fits -> fits(fits);
             };
             if (!holds) {
                 return false;

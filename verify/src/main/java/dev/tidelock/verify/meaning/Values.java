@@ -13,6 +13,7 @@ import com.google.common.hash.Hashing;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Racks;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,11 +71,12 @@ public final class Values {
         }
     }
 
-    /** Whether it is a join, jobs or a mailbox, which gives its items in another order, and may put them inside others. */
+    /** Whether it is a join, jobs, a mailbox or a rack, which gives its items in another order, and may put them inside others. */
     public static boolean regroups(Primitive primitive) {
         return primitive instanceof Primitive.Join
                 || primitive instanceof Primitive.Jobs
-                || primitive instanceof Primitive.Mailbox;
+                || primitive instanceof Primitive.Mailbox
+                || Racks.isRack(primitive);
     }
 
     /** Whether a channel can give a value that it did not get or start with. */

@@ -3,6 +3,7 @@ package dev.tidelock.verify.meaning;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Racks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ public final class Wiring {
     private final Map<String, Integer> portNumbers = new HashMap<>();
     private final int[] regions;
     private int regionCount;
+    private final int[] turns;
 
     public Wiring(Connector connector) {
         this.connector = connector;
@@ -65,6 +67,7 @@ public final class Wiring {
         readers = wiresByNode(false);
         regions = new int[nodeCount()];
         numberRegions();
+        turns = Racks.turns(connector);
     }
 
     private int[] addWires(int channel, List<Integer> nodes, boolean writes) {
@@ -152,6 +155,20 @@ public final class Wiring {
                 && primitives[output.channel()] instanceof Primitive.Keyed keyed
                 && keyed.servesByName();
         return serves ? wire(readers[output.node()][0]).index() : NONE;
+    }
+
+    /** If the wire gives the oldest item that can flow, its rack's {@linkplain Racks#turns turn}. Otherwise 0. */
+    public int turn(Wire wire) {
+        return wire.writes() && wire.index() == 0 && wire.channel() != NONE ? turns[wire.channel()] : 0;
+    }
+
+    /** The wire by which that pool is asked, or {@link #NONE} for any other channel. */
+    public int askOf(int channel) {
+        if (!(primitives[channel] instanceof Primitive.Pool)) {
+            return NONE;
+        }
+        int picker = wire(readers[node(outputs[channel][0])][0]).channel();
+        return inputs[picker][Primitive.Pool.ASK];
     }
 
     public boolean isServedByName(int port) {

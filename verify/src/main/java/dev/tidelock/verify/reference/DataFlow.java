@@ -33,6 +33,7 @@ final class DataFlow {
     private final Transition transition;
     private final Map<Integer, Value> values = new HashMap<>();
     private final Map<Integer, Request> requestsByWire = new LinkedHashMap<>();
+    private final Map<Integer, Long> picks = new HashMap<>();
     private State next;
     private boolean failed;
 
@@ -82,7 +83,7 @@ final class DataFlow {
         List<Map<Request, Value>> parts = new ArrayList<>();
         wiring.components(flow).forEach(component -> parts.add(served(component)));
         int region = wiring.region(wiring.node(flow.nextSetBit(0)));
-        return Optional.of(new Step(region, flow, values, nodes, served(flow), parts, next));
+        return Optional.of(new Step(region, flow, values, nodes, served(flow), parts, picks, next));
     }
 
     /** The same flow, with that item at every other source and in every cell that is not empty. */
@@ -226,9 +227,22 @@ final class DataFlow {
 
     private Optional<KeyedModel.Offer> offer(Wiring.Wire output) {
         var entries = before.entries(output.channel());
+        if (wiring.turn(output) > 0) {
+            return Optional.of(
+                    model(output).offers(entries, 0).get(rowOf(output).choice()));
+        }
         return wiring.portServedBy(output) == Wiring.NONE
                 ? model(output).offer(entries, output.index())
                 : model(output).offerTo(entries, requestAt(output.node()).client());
+    }
+
+    private Row rowOf(Wiring.Wire output) {
+        return IntStream.range(0, tables.size())
+                .filter(index -> tables.get(index).role() == Table.Role.POP
+                        && wiring.wire(tables.get(index).wires().getFirst()).equals(output))
+                .mapToObj(transition.rows()::get)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Items leave keyed buffers first, and then enter in the order of the inputs. Says whether there was room before the step. */
@@ -245,6 +259,9 @@ final class DataFlow {
             int channel = end.channel();
             Value item = requireNonNull(values.get(wire));
             if (end.writes()) {
+                if (wiring.turn(end) > 0) {
+                    picks.put(wire, offer(end).orElseThrow().id());
+                }
                 next = next.changed(
                         channel,
                         model(end)
@@ -255,6 +272,7 @@ final class DataFlow {
                                         0));
             } else {
                 model(end).check(end.index(), item);
+                model(end).checkBeside(before.entries(channel), end.index(), item);
                 Map<Integer, Value> together = entering.computeIfAbsent(channel, _ -> new HashMap<>());
                 together.put(end.index(), item);
                 room &= model(end).hasRoom(before.entries(channel), together);

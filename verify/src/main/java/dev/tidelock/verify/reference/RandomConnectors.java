@@ -1,18 +1,22 @@
 package dev.tidelock.verify.reference;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Racks;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes small connectors from a seed, for items that are JSON integers. Constants within them are 0 or less, so positive
@@ -57,6 +61,18 @@ public final class RandomConnectors {
     private static final List<String> EXPECTATIONS = List.of("type(value) == int", "value % 3 != 0", "value[1] > 2");
     private static final List<String> KEYS = List.of("0", "value % 2", "string(value)", "6 / (value % 4)");
 
+    private static final List<String> IDS = List.of("value", "value % 4", "6 / (value % 4)");
+    private static final List<String> FITS = List.of(
+            "true",
+            "b % 2 == a % 2",
+            "b >= a",
+            "a % 3 == b % 3 && b < a + 3",
+            "6 / (a % 4) <= b && a != b",
+            "(a + b) % 3 != 0",
+            "6 / ((a + b) % 4) > 2");
+    private static final List<String> MATCHES =
+            List.of("a % 2 == b % 2", "a < b && (a + b) % 3 != 0", "6 / (a % 4) > b % 5");
+
     /** Whether it also draws keyed buffers, expressions of two arguments, expectations and conversions. */
     private final boolean mixed;
 
@@ -67,6 +83,9 @@ public final class RandomConnectors {
     private final List<String> unread = new ArrayList<>();
     private final int putPorts;
     private int latestInput;
+
+    /** Null unless it also draws bags, pools and guards over several items. Those pools' own put ports. */
+    private @Nullable List<String> poolPorts;
 
     private RandomConnectors(Random random, Set<Feature> features, boolean mixed) {
         this.mixed = mixed;
@@ -92,6 +111,23 @@ public final class RandomConnectors {
         return random.nextInt(10) == 0
                 ? RandomCalls.addTo(generateWithoutCalls(seed), random)
                 : generateWithoutCalls(seed);
+    }
+
+    /** A connector with bags or pools, and guards that match items. One in four also mixes all other features. */
+    public static Connector generateWithRacks(long seed) {
+        Random random = new Random(Values.mix(seed, 3));
+        while (true) {
+            var maker = new RandomConnectors(random, EnumSet.allOf(Feature.class), random.nextInt(4) == 0);
+            maker.poolPorts = new ArrayList<>();
+            try {
+                Connector connector = maker.build(2 + random.nextInt(5));
+                if (IntStream.of(Racks.turns(connector)).max().orElse(0) > 0) {
+                    return connector;
+                }
+            } catch (IllegalArgumentException _) {
+                // One of its pools asks itself.
+            }
+        }
     }
 
     private static Connector generateWithoutCalls(long seed) {
@@ -144,7 +180,9 @@ public final class RandomConnectors {
     private Connector build(int channels) {
         for (int count = 0; count < channels; count++) {
             latestInput = 0;
-            if (mixed && random.nextInt(5) < 2) {
+            if (poolPorts != null && random.nextInt(5) < 2) {
+                addRackOrMatch(poolPorts);
+            } else if (mixed && random.nextInt(5) < 2) {
                 addMixedChannel();
             } else {
                 addChannel();
@@ -156,7 +194,8 @@ public final class RandomConnectors {
         String takes = unread.stream()
                 .filter(node -> nodes.indexOf(node) >= putPorts && random.nextInt(10) > 0)
                 .collect(Collectors.joining(" "));
-        return builder.ports(String.join(" ", puts), takes);
+        return builder.ports(
+                String.join(" ", Iterables.concat(puts, Objects.requireNonNullElse(poolPorts, List.of()))), takes);
     }
 
     private void addChannel() {
@@ -193,6 +232,34 @@ public final class RandomConnectors {
             case 6, 7 -> add(RandomRules.total(random, pick(OPERATORS)), 1, 1);
             case 8 -> add(new Primitive.Filter(Expectations.condition(pick(EXPECTATIONS))), 1, 1);
             default -> add(new Primitive.Transformer(pick(CONVERSIONS)), 1, 1);
+        }
+    }
+
+    private void addRackOrMatch(List<String> ownPorts) {
+        switch (random.nextInt(5)) {
+            case 0, 1 -> add(new Primitive.Bag(1 + random.nextInt(4)), 1, 1);
+            case 2 -> {
+                int inputs = 2 + random.nextInt(2);
+                add(RandomRules.matching(inputs, () -> pick(MATCHES), random), inputs, 1);
+            }
+            default -> {
+                var pool = new Primitive.Pool(pick(IDS), pick(FITS), 1 + random.nextInt(4));
+                String name = "pool" + nodes.size();
+                List<String> inputs = new ArrayList<>();
+                for (String input : pool.inputNames()) {
+                    boolean hasPort = random.nextInt(4) > 0;
+                    inputs.add(hasPort ? name + input + ownPorts.size() : pick(nodes));
+                    if (hasPort) {
+                        ownPorts.add(inputs.getLast());
+                    }
+                }
+                String held = name + "/held" + random.nextInt(Integer.MAX_VALUE);
+                String ask = unread.isEmpty() || random.nextBoolean() ? pick(nodes) : pick(unread);
+                unread.removeAll(inputs);
+                unread.remove(ask);
+                latestInput = nodes.indexOf(ask);
+                builder.add(pool, String.join(" ", inputs), held).add(pool.picker(), ask + " " + held, target());
+            }
         }
     }
 

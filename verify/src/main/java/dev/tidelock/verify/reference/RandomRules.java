@@ -9,6 +9,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,5 +133,25 @@ final class RandomRules {
             return new Term.Input(reads.get(random.nextInt(reads.size())));
         }
         return kind < 9 && cells > 0 ? new Term.Memory(random.nextInt(cells)) : new Term.Constant(constant(random));
+    }
+
+    /** Has one rule or two. Each passes an input on, if every input passes a test over {@code a} and {@code b} beside another. */
+    static Primitive.Rules matching(int inputs, Supplier<String> tests, Random random) {
+        List<Integer> all = IntStream.range(0, inputs).boxed().toList();
+        List<Term> arguments = all.stream().<Term>map(Term.Input::new).toList();
+        List<Rule> rules = new ArrayList<>();
+        for (int count = 1 + random.nextInt(2); count > 0; count--) {
+            String test = tests.get()
+                    + (inputs == 2 ? "" : " && " + tests.get().replace(random.nextBoolean() ? 'a' : 'b', 'c'));
+            var guard = new Guard.Equal(
+                    new Term.Cel(test, List.of("a", "b", "c").subList(0, inputs), arguments),
+                    new Term.Constant(Value.json("true")));
+            rules.add(new Rule(
+                    all,
+                    List.of(new Rule.Assignment(0, arguments.get(random.nextInt(inputs)))),
+                    List.of(guard),
+                    List.of()));
+        }
+        return new Primitive.Rules(List.of(), rules);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidelock.verify.reference;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Primitive;
@@ -12,7 +13,10 @@ import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -28,6 +32,8 @@ import java.util.stream.Stream;
  *       and also on that channel's output.
  *   <li>One that takes a priority merger's low input is ruled out unless the high input has a reason not to flow, or
  *       flows in no candidate. This is waived in a region where it would rule out all.
+ *   <li>Of the rest, one in which a bag or pool gives an item is ruled out if the same sources could fire with an older one. They choose
+ *       in {@linkplain dev.tidelock.model.Racks#turns turn}: those before it give the same items, and a pool has the same request.
  * </ol>
  */
 public final class Reference {
@@ -173,7 +179,41 @@ public final class Reference {
         List<Step> respectful = thrifty.stream()
                 .filter(step -> !passesOverPriority(step.wires(), candidates, tables))
                 .toList();
-        return respectful.isEmpty() ? thrifty : respectful;
+        List<Step> possible = respectful.isEmpty() ? thrifty : respectful;
+        return possible.stream()
+                .filter(step -> possible.stream().noneMatch(other -> givesOlderItem(other, step)))
+                .toList();
+    }
+
+    private boolean givesOlderItem(Step other, Step step) {
+        if (step.picks().isEmpty()
+                || !sources(other).equals(sources(step))
+                || other.parts().size() != step.parts().size()) {
+            return false;
+        }
+        return step.picks().keySet().stream()
+                .filter(wire ->
+                        !Objects.equals(other.picks().get(wire), step.picks().get(wire)))
+                .min(Comparator.comparingInt(wire -> wiring.turn(wiring.wire(wire))))
+                .filter(wire -> requireNonNull(other.picks().get(wire))
+                        < requireNonNull(step.picks().get(wire)))
+                .map(wire -> wiring.askOf(wiring.wire(wire).channel()))
+                .filter(ask -> ask == Wiring.NONE
+                        || Objects.equals(other.values().get(ask), step.values().get(ask)))
+                .isPresent();
+    }
+
+    /** The puts that a step serves, and the wires by which buffers give it items. */
+    private Set<Object> sources(Step step) {
+        Set<Object> sources = new HashSet<>();
+        step.served().keySet().stream()
+                .filter(request -> request.value() != null)
+                .forEach(sources::add);
+        step.wires().stream()
+                .filter(wire -> wiring.wire(wire).writes()
+                        && wiring.isBuffer(wiring.wire(wire).channel()))
+                .forEach(sources::add);
+        return sources;
     }
 
     private IntStream channels(Predicate<Primitive> kind) {
@@ -190,6 +230,9 @@ public final class Reference {
                 .anyMatch(lossy -> candidates.stream()
                         .anyMatch(other -> other.wires().get(wiring.outputs(lossy)[0])
                                 && step.wires().stream().allMatch(other.wires()::get)
+                                && other.picks()
+                                        .entrySet()
+                                        .containsAll(step.picks().entrySet())
                                 && other.served()
                                         .keySet()
                                         .containsAll(step.served().keySet())));

@@ -28,7 +28,7 @@ record Table(Role role, int channel, List<Integer> wires, int inputs, List<Row> 
      * One behaviour.
      *
      * @param colours a letter for each wire: it flows, or this side gives the reason why not, or requires one
-     * @param choice which request or rule flows, where that can differ between rows of the same colours
+     * @param choice which request, rule or item of a rack flows, where that can differ between rows of the same colours
      */
     record Row(String colours, int choice) {
         Row(String colours) {

@@ -97,6 +97,9 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
         boolean pending = pops ? fill > 0 : fill < wiring.capacity(channel);
         if (wiring.primitive(channel) instanceof Primitive.Keyed keyed) {
             KeyedModel model = KeyedModel.of(keyed, KeyedModel.Tickets.MADE_UP);
+            if (wiring.turn(wiring.wire(wire)) > 0) {
+                return rack(wire, model.offers(state.entries(channel), 0).size());
+            }
             int end = wiring.wire(wire).index();
             // Whether a join has room depends on the item, which is not known yet.
             pending = pops
@@ -106,6 +109,14 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
         }
         List<Row> rows = pending ? rows("F", "r") : rows("g");
         return new Table(pops ? Role.POP : Role.PUSH, channel, List.of(wire), pops ? 0 : 1, rows);
+    }
+
+    /** A row for each of its items. */
+    private Table rack(int wire, int items) {
+        List<Row> rows = new ArrayList<>();
+        IntStream.range(0, items).forEach(item -> rows.add(new Row("F", item)));
+        rows.add(new Row(items == 0 ? "g" : "r"));
+        return new Table(Role.POP, wiring.wire(wire).channel(), List.of(wire), 0, rows);
     }
 
     private boolean hasOffer(KeyedModel model, Wiring.Wire output) {

@@ -1,18 +1,21 @@
 package dev.tidelock.verify.search;
 
+import com.google.common.collect.Streams;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
- * Rules out a loss or a low priority because of what else could have flowed. Only requests that were surely waiting
+ * Rules out a loss, a low priority or the choice of a rack because of what else could have flowed. Only requests that were surely waiting
  * count: each further one could only rule out more.
  */
 final class Context {
@@ -39,7 +42,62 @@ final class Context {
 
     /** Why moves of one region cannot have happened at the same instant, with nothing else, if they cannot. */
     Optional<String> objection(List<Move> moves) {
-        return moves.stream().anyMatch(Move::dependsOnContext) ? new Instant(moves).objection() : Optional.empty();
+        Optional<String> order =
+                moves.stream().flatMap(move -> olderItem(move).stream()).findFirst();
+        return order.isEmpty() && moves.stream().anyMatch(Move::dependsOnContext)
+                ? new Instant(moves).objection()
+                : order;
+    }
+
+    /** Names a rack whose older item would have fired the very same wires. Whether it could have gone another way, a history does not show. */
+    private Optional<String> olderItem(Move move) {
+        if (!layout.regions.get(move.region()).racks
+                || picks(move).isEmpty()
+                || !move.losses().isEmpty()
+                || move.served().stream().anyMatch(served -> served.op().items.size() > 1)) {
+            return Optional.empty();
+        }
+        Map<Integer, List<Op>> requests = new HashMap<>();
+        move.served().forEach(served -> requests.put(served.op().client.port, List.of(served.op())));
+        List<Move.Stored> passed = new ArrayList<>(1);
+        List<Integer> wires = move.wires().stream().boxed().toList();
+        enumerator.visit(
+                new Enumerator.Query(
+                        Enumerator.Purpose.WITNESS,
+                        move.region(),
+                        null,
+                        wires,
+                        port -> requests.getOrDefault(port, List.of())),
+                other -> {
+                    if (other.wires().equals(move.wires())) {
+                        Streams.zip(picks(other).stream(), picks(move).stream(), List::of)
+                                .filter(pair -> pair.getFirst().entry()
+                                        != pair.getLast().entry())
+                                .limit(1)
+                                .filter(pair ->
+                                        pair.getFirst().entry() < pair.getLast().entry())
+                                .forEach(pair -> passed.add(pair.getFirst()));
+                    }
+                    return passed.isEmpty();
+                });
+        return passed.stream()
+                .findFirst()
+                .map(older -> describe("bag or pool", older.buffer()) + " passed over " + older.item()
+                        + ", which could have flowed");
+    }
+
+    /** What the move takes from racks, in the order of their turns. */
+    private List<Move.Stored> picks(Move move) {
+        ToIntFunction<Move.Stored> turn = pop -> wiring.turn(wiring.wire(wiring.outputs(pop.buffer())[pop.end()]));
+        return move.pops().stream()
+                .filter(pop -> turn.applyAsInt(pop) > 0)
+                .sorted(Comparator.comparingInt(turn))
+                .toList();
+    }
+
+    private String describe(String what, int channel) {
+        return "the " + what + " at "
+                + wiring.connector().channels().get(channel).origin();
     }
 
     /** The nodes and channels that the wires touch. */
@@ -108,11 +166,6 @@ final class Context {
             return Optional.empty();
         }
 
-        private String describe(String what, int channel) {
-            return "the " + what + " at "
-                    + wiring.connector().channels().get(channel).origin();
-        }
-
         private boolean couldHavePassed(int region, int output) {
             boolean readerMissing = Arrays.stream(wiring.readers(wiring.node(output)))
                     .mapToObj(wiring::wire)
@@ -123,7 +176,10 @@ final class Context {
             }
             List<Integer> required = new ArrayList<>(wires.stream().boxed().toList());
             required.add(output);
-            return exists(region, required, _ -> true);
+            return exists(
+                    region,
+                    required,
+                    other -> moves.stream().allMatch(move -> other.pops().containsAll(picks(move))));
         }
 
         /**

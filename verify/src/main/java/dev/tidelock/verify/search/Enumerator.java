@@ -218,7 +218,7 @@ final class Enumerator {
                 case Primitive.Sync _, Primitive.PriorityMerger _ -> flow.write(wiring.outputs(channel)[0], item);
                 case Primitive.Stamp _ ->
                     flow.write(wiring.outputs(channel)[0], stamps.of(flow.putAt(wiring.node(wire)), item));
-                case Primitive.Join _, Primitive.Jobs _, Primitive.Mailbox _ ->
+                case Primitive.Join _, Primitive.Jobs _, Primitive.Mailbox _, Primitive.Bag _, Primitive.Pool _ ->
                     store.keyed.accepts(channel, index, item);
                 case Primitive.Fifo _, Primitive.Delay _ ->
                     query.purpose() == Purpose.FORESEE || store.hasRoom(channel);
@@ -392,6 +392,13 @@ final class Enumerator {
                 }
                 return;
             }
+            if (wiring.turn(wiring.wire(origin)) > 0) {
+                for (Move.Stored item : store.keyed.all(channel)) {
+                    flow.picks[channel] = item;
+                    branch(null, () -> flow.write(origin, item.item()));
+                }
+                return;
+            }
             int served = wiring.portServedBy(wiring.wire(origin));
             if (served != Wiring.NONE) {
                 for (Op take : query.requests().apply(served)) {
@@ -434,7 +441,7 @@ final class Enumerator {
             }
             try {
                 Move move = flow.toMove(
-                        query.firing(), layout.regions.get(query.region()).contextual());
+                        query.firing(), layout.regions.get(query.region()).keepsWires());
                 stopped = move != null && store.keyed.fits(move) && !visitor.test(move);
             } catch (ExpressionFailure _) {
                 // A candidate in which an expression fails does not exist.

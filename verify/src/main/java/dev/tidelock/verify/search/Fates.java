@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Racks;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.KeyedModel;
 import dev.tidelock.verify.meaning.Values;
@@ -75,7 +76,9 @@ final class Fates {
             reached.or(wiring.downstream(wiring.node(output), next -> !Values.makes(wiring.primitive(next))));
         }
         clients.stream()
-                .filter(client -> !client.puts && reached.get(wiring.portNode(client.port)))
+                .filter(client -> !Racks.isRack(wiring.primitive(channel))
+                        && !client.puts
+                        && reached.get(wiring.portNode(client.port)))
                 .forEach(this::learn);
     }
 

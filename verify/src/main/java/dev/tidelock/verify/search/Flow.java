@@ -21,6 +21,9 @@ final class Flow {
     final int[] requiredWriters;
     /** By port: the operation that it serves, if its wire flows. */
     final Op[] ops;
+    /** By channel: the item that a rack gives, if its wire flows. */
+    final Move.Stored[] picks;
+
     /** By channel: the rule that an automaton fires. */
     final @Nullable Rule[] rules;
 
@@ -40,6 +43,7 @@ final class Flow {
         Arrays.fill(requiredWriters, Wiring.NONE);
         ops = new Op[wiring.portCount()];
         rules = new Rule[wiring.channelCount()];
+        picks = new Move.Stored[wiring.channelCount()];
         carried = new Item[wiring.wireCount()];
         written = new boolean[wiring.nodeCount()];
         trail = new int[wiring.wireCount()];
@@ -138,6 +142,7 @@ final class Flow {
                 continue;
             }
             switch (wiring.primitive(channel)) {
+                case Primitive.Keyed _ when wiring.turn(wire) > 0 -> pops.add(picks[channel]);
                 case Primitive.Fifo _, Primitive.Keyed _
                 when wire.writes() ->
                     pops.add(requireNonNull(

@@ -97,7 +97,10 @@ final class Foresight {
                 leaving.add(served.item().ledger());
             }
         }
-        move.pops().forEach(pop -> leaving.add(pop.item().ledger()));
+        // What a rack or a mailbox holds is not among the outstanding copies.
+        move.pops().stream()
+                .filter(pop -> !Values.regroups(wiring.primitive(pop.buffer())))
+                .forEach(pop -> leaving.add(pop.item().ledger()));
         for (Item.Ledger ledger : leaving) {
             boolean lastCopy = ledger.outstanding == 1;
             if (lastCopy && !ledger.takes.stream().allMatch(take -> stillPossible(take, move))) {

@@ -73,10 +73,19 @@ final class KeyedStore {
                 .orElse(null);
     }
 
+    /** The items of a rack, oldest first. */
+    List<Move.Stored> all(int channel) {
+        Buffer buffer = look(channel);
+        return buffer.model().offers(buffer.entries(), 0).stream()
+                .map(offer -> new Move.Stored(channel, 0, items.of(offer.value()), offer.sinceNs(), offer.id()))
+                .toList();
+    }
+
     boolean accepts(int channel, int input, Item item) {
         Buffer buffer = look(channel);
         try {
             buffer.model().check(input, item.value());
+            buffer.model().checkBeside(buffer.entries(), input, item.value());
             return buffer.model().hasRoom(buffer.entries(), Map.of(input, item.value()));
         } catch (ExpressionFailure _) {
             return false;
@@ -113,8 +122,11 @@ final class KeyedStore {
         Map<Move.Stored, KeyedModel.Offer> taken = new LinkedHashMap<>();
         move.pops().stream()
                 .filter(pop -> has(pop.buffer()))
-                .forEach(pop ->
-                        taken.put(pop, offer(pop.buffer(), pop.end(), taker).orElseThrow()));
+                .forEach(pop -> taken.put(
+                        pop,
+                        wiring.turn(wiring.wire(wiring.outputs(pop.buffer())[pop.end()])) > 0
+                                ? new KeyedModel.Offer(pop.entry(), pop.item().value(), pop.sinceNs())
+                                : offer(pop.buffer(), pop.end(), taker).orElseThrow()));
         taken.forEach((pop, offer) -> {
             Buffer buffer = look(pop.buffer());
             buffer.model()

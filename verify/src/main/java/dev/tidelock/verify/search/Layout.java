@@ -40,12 +40,17 @@ final class Layout {
         int mergers;
         boolean lossy;
         boolean automata;
+        boolean racks;
         /** Whether its possible next moves are known before its neighbours have made theirs, and cannot harm them. */
         boolean foreseeable;
 
         /** Whether a move may be ruled out because of what else could have happened. */
         boolean contextual() {
             return lossy || mergers > 0;
+        }
+
+        boolean keepsWires() {
+            return contextual() || racks;
         }
 
         boolean stateless() {
@@ -83,6 +88,7 @@ final class Layout {
             when wiring.wire(wire).writes() -> {
                 region.popped.add(channel);
                 region.outlets.add(wire);
+                region.racks |= wiring.turn(wiring.wire(wire)) > 0;
                 if (Failures.canFailFrom(wiring, wiring.node(wire))) {
                     region.fallible.add(wire);
                 }

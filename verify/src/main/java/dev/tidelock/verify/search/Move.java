@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One connected firing in one region, seen by clients or not.
  *
  * @param firing the step of the history that it stands for, or null for a hidden move
- * @param wires those that flow; kept only in regions where a lossy channel or a priority may rule a move out
+ * @param wires those that flow; kept only in regions where a lossy channel, a priority or a rack may rule a move out
  * @param served the operations that it completes, some of which may be uncertain ones
  * @param losses the lossy channels that lose
  * @param lows the priority mergers that take their low input
@@ -35,8 +35,13 @@ record Move(
      *
      * @param end the number of the input or the output
      * @param sinceNs it cannot leave before this time
+     * @param entry its number in the rack that it leaves
      */
-    record Stored(int buffer, int end, Item item, long sinceNs) {}
+    record Stored(int buffer, int end, Item item, long sinceNs, long entry) {
+        Stored(int buffer, int end, Item item, long sinceNs) {
+            this(buffer, end, item, sinceNs, 0);
+        }
+    }
 
     /** A change of a cell. */
     record Update(

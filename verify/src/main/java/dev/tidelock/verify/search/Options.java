@@ -224,14 +224,13 @@ final class Options {
         Layout.Region region = layout.regions.get(number);
         List<Move> moves = new ArrayList<>();
         for (int wire : region.fallible) {
-            Move.Stored head = store.head(wiring.wire(wire));
-            Move aside = head == null ? null : Move.deadLetter(number, head);
-            if (head != null
-                    && aside != null
-                    && foresight.viable(aside)
-                    && Failures.mayBeAtFault(
-                            wiring, wiring.node(wire), head.item().value(), this::content)) {
-                moves.add(aside);
+            for (Move.Stored head : store.heads(wiring.wire(wire))) {
+                Move aside = Move.deadLetter(number, head);
+                if (foresight.viable(aside)
+                        && Failures.mayBeAtFault(
+                                wiring, wiring.node(wire), head.item().value(), this::content)) {
+                    moves.add(aside);
+                }
             }
         }
         if (!region.fallibleAutomata.isEmpty()) {
@@ -249,7 +248,7 @@ final class Options {
     private Stream<Move> setAsideByOrder(int number) {
         Layout.Region region = layout.regions.get(number);
         Stream<Move> ofBuffers = region.outlets.stream()
-                .flatMap(wire -> Stream.ofNullable(store.head(wiring.wire(wire))))
+                .flatMap(wire -> store.heads(wiring.wire(wire)).stream())
                 .filter(head -> isOrdered(head.item()))
                 .map(head -> Move.deadLetter(number, head));
         Stream<Move> ofCells = region.withCells.stream()
@@ -288,8 +287,7 @@ final class Options {
 
     private @Nullable List<Value> offers(Wiring.Wire source) {
         if (source.channel() != Wiring.NONE) {
-            Move.Stored head = store.head(source);
-            return head == null ? List.of() : List.of(head.item().value());
+            return store.heads(source).stream().map(head -> head.item().value()).toList();
         }
         if (Stamps.areGivenAt(wiring, source.index())) {
             return null;

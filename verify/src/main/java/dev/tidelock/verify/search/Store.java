@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers and cells of a connector during a search. Every change can be undone, and a hash is kept up to date. */
@@ -74,6 +75,13 @@ final class Store {
         return keyed.has(output.channel())
                 ? keyed.head(output.channel(), output.index(), null)
                 : queues[output.channel()].items.peekFirst();
+    }
+
+    /** All that it may give, oldest first. */
+    List<Move.Stored> heads(Wiring.Wire output) {
+        return wiring.turn(output) > 0
+                ? keyed.all(output.channel())
+                : Stream.ofNullable(head(output)).toList();
     }
 
     /** Of a fifo or a delay, and so is {@link #hasRoom}. */

@@ -133,8 +133,10 @@ public final class Allotment {
         }
         Entrance entrance = null;
         if (origin != null && origin.keyed() != null) {
-            // A delay's letters come in by its input, and so wait afresh.
-            entrance = new Entrance(origin.keyed() instanceof Primitive.Delay ? End.Kind.PUSH : End.Kind.POP, end);
+            // The letters of a delay or a bag come in by its input, and so wait afresh.
+            boolean byInput =
+                    origin.keyed() instanceof Primitive.Delay || (origin.keyed().isRack() && end.equals(origin.name()));
+            entrance = new Entrance(byInput ? End.Kind.PUSH : End.Kind.POP, end);
         }
         cells.replace(end, 1L);
         shares.computeIfAbsent(intoCell ? end : Buffer.nameAt(end), _ -> new ArrayList<>())
@@ -145,8 +147,10 @@ public final class Allotment {
     private boolean hasRoom(Buffer buffer, String end) {
         List<Share> filling = shares.get(buffer.name());
         Primitive.Keyed keyed = buffer.keyed();
+        // A pool may have another item with that id by now, which only a put at its input can find out.
         return filling != null
                 && total(filling) < buffer.capacity()
+                && !(keyed instanceof Primitive.Pool)
                 && (keyed == null
                         ? end.equals(buffer.name())
                         : buffer.endNames().lastIndexOf(end)

@@ -35,17 +35,20 @@ public final class Gauges {
     /** An engine that is not sampled for so long has no gauges, since its old figures would pass for new ones. */
     private static final Duration SAMPLE_LIFE = Duration.ofSeconds(10);
 
-    private static final Map<String, String> ENGINE_HELP = Map.of(
-            "steps", "Steps that were decided here",
-            "negotiated_steps", "Those of the steps that needed the votes of other shards",
-            "runs", "Runs of like steps that were logged as one",
-            "steps_in_runs", "Steps in those runs, which cost less than single ones",
-            "uncounted_retries", "Retries of jobs whose leases ran out before a worker confirmed them",
-            "refusals", "Puts and takes that were refused here",
-            "rounds", "Batches of steps that were put to other shards' votes",
-            "short_prefixes", "Rounds of which a shard could do only the first steps",
-            "aborted_rounds", "Rounds in which no step fired; they cost time and lose nothing",
-            "searches_aside", "Searches for a step that were too long for one turn");
+    private static final Map<String, String> ENGINE_HELP = Map.ofEntries(
+            Map.entry("steps", "Steps that were decided here"),
+            Map.entry("negotiated_steps", "Those of the steps that needed the votes of other shards"),
+            Map.entry("runs", "Runs of like steps that were logged as one"),
+            Map.entry("steps_in_runs", "Steps in those runs, which cost less than single ones"),
+            Map.entry("uncounted_retries", "Retries of jobs whose leases ran out before a worker confirmed them"),
+            Map.entry("refusals", "Puts and takes that were refused here"),
+            Map.entry("rounds", "Batches of steps that were put to other shards' votes"),
+            Map.entry("short_prefixes", "Rounds of which a shard could do only the first steps"),
+            Map.entry("aborted_rounds", "Rounds in which no step fired; they cost time and lose nothing"),
+            Map.entry("searches_aside", "Searches for a step that were too long for one turn"),
+            Map.entry(
+                    "sleeps",
+                    "Waiting puts and items of bags that were found unable to flow, and left out of searches"));
 
     private static final String RARE_PATH_HELP =
             "Times that engines here took this path of their protocol; only for debugging";

@@ -51,6 +51,8 @@ class ClusterSimulationTest {
                         "log is restored",
                         "mailbox is changed",
                         "mailbox is restored",
+                        "pool is changed",
+                        "pool is restored",
                         "item is unclaimed",
                         "subscriber seeks",
                         "power fails in a disk call",

@@ -45,6 +45,7 @@ public final class Story {
         Shape.prepare();
         Topic.prepare();
         PostOffice.prepare();
+        Harbour.prepare();
     }
 
     public static BooleanSupplier play(World world) {
@@ -67,6 +68,9 @@ public final class Story {
         }
         if (disaster == null && world.mix.hasHistory) {
             stage.residents.add(new Archive(stage));
+        }
+        if (disaster == null && world.mix.hasPools) {
+            stage.residents.add(new Harbour(stage));
         }
         stage.residents.forEach(Resident::begin);
         storm(stage, disaster);

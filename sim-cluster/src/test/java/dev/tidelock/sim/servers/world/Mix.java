@@ -42,6 +42,9 @@ public final class Mix {
     /** Likewise, one that records its steps. */
     public final boolean hasHistory;
 
+    /** Likewise, one with a bag and pools. */
+    public final boolean hasPools;
+
     /** How often a message or a thread is held up for long. */
     final double lateness;
 
@@ -74,6 +77,7 @@ public final class Mix {
                 new ReplicationOptions(bulky ? 1 << 20 : dice.pick(List.of(16 << 10, 128 << 10, 1 << 20))));
         hasMailbox = !beginsAtEarlierLevel && (bulky || dice.chance(0.25));
         hasHistory = !beginsAtEarlierLevel && dice.chance(bulky ? 0.5 : 0.25);
+        hasPools = !beginsAtEarlierLevel && dice.chance(0.15);
     }
 
     /** About the longest that a commit takes without faults. */

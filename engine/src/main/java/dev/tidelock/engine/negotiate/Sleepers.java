@@ -1,0 +1,167 @@
+package dev.tidelock.engine.negotiate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.match.Stuck;
+import dev.tidelock.automaton.search.Step;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.Waiter;
+import dev.tidelock.engine.sleep.Dormitory;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Primitive;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a view's searches to its {@link Dormitory}. Nothing sleeps in a region that is cut, where the items at hand depend on loans and offers. */
+final class Sleepers implements Dormitory.Host {
+    private final View view;
+    private final Context context;
+    private final boolean maySleep;
+
+    /** Null until it is needed, which in most regions is never. */
+    private @Nullable Dormitory dormitory;
+
+    Sleepers(View view, Region region) {
+        this.view = view;
+        context = region.context;
+        maySleep = region.readsItems() && !region.isCut();
+    }
+
+    /** To be called before a search within the turn. */
+    void prepare(Step step, Patience patience) {
+        step.wantStuckItems(maySleep);
+        if (dormitory != null) {
+            dormitory.beginSearch(false, patience);
+        }
+    }
+
+    /** To be called before the snapshot is made for a search aside. */
+    void prepareAside(Step step, Patience patience) {
+        step.wantStuckItems(maySleep);
+        if (maySleep) {
+            dormitory().beginSearch(true, patience);
+        }
+    }
+
+    /**
+     * Takes in a search that has come to its end, and returns whether its result stands. If not, it is to be made again.
+     *
+     * @param seen null unless it was made aside
+     */
+    boolean conclude(Step step, boolean found, @Nullable Snapshot seen, Patience patience) {
+        // The choices of a step number the lanes as they were.
+        boolean renumbered = putToSleep(step, seen, patience) && found && seen == null;
+        if (dormitory == null) {
+            return true;
+        }
+        boolean woken = dormitory.endSearch(
+                !found ? null : renumbered ? _ -> false : waiter -> passesOver(step, seen, waiter), patience);
+        // Long searches must get to fire though sleepers keep waking. Only a bag's order is exact.
+        return !renumbered && !(woken && (!found || seen == null || usesBag(step)));
+    }
+
+    /** Takes in a search that was cut short. */
+    void collect(Step step, @Nullable Snapshot seen, Patience patience) {
+        var _ = putToSleep(step, seen, patience);
+        if (dormitory != null) {
+            var _ = dormitory.endSearch(_ -> false, patience);
+        }
+    }
+
+    void noteChange(int end) {
+        if (dormitory != null) {
+            dormitory.noteChange(end);
+        }
+    }
+
+    /** The step is about to fire. Nothing else tells of the cells that it changes. */
+    void noteStep(Step step) {
+        for (int use = 0; dormitory != null && use < step.uses(); use++) {
+            LiveEnd end = view.end(step.end(use));
+            if (end.kind() == End.Kind.CELL && !Objects.equals(step.value(use), end.content())) {
+                dormitory.noteChange(step.end(use));
+            }
+        }
+    }
+
+    boolean areBeingWoken() {
+        return dormitory != null && dormitory.hasCalls();
+    }
+
+    @Override
+    public LiveEnd end(int end) {
+        return view.end(end);
+    }
+
+    @Override
+    public boolean ready(int end) {
+        return view.ready(end);
+    }
+
+    @Override
+    public void wake(int source) {
+        view.automaton.wake(source);
+    }
+
+    private Dormitory dormitory() {
+        if (dormitory == null) {
+            Dormitory made = new Dormitory(this);
+            view.ends().filter(end -> end.kind().source()).forEach(source -> source.listener = made);
+            dormitory = made;
+        }
+        return dormitory;
+    }
+
+    /** Returns whether there was any to put to sleep. */
+    private boolean putToSleep(Step step, @Nullable Snapshot seen, Patience patience) {
+        List<Stuck> stuck = step.takeStuckItems();
+        if (stuck.isEmpty()) {
+            return false;
+        }
+        Map<Waiter, Stuck> waiters = new LinkedHashMap<>();
+        stuck.stream()
+                .filter(item -> seen == null || seen.stillHas(item.end(), item.choice(), item.held()))
+                .forEach(item -> waiters.put(new Waiter(lane(seen, item.end(), item.choice()), item.held()), item));
+        context.count(Counter.SLEEPS, waiters.size());
+        waiters.forEach((waiter, item) -> dormitory().putToSleep(waiter, item.lacks(), patience));
+        return true;
+    }
+
+    private Lane lane(@Nullable Snapshot seen, int source, int choice) {
+        return seen == null ? requireNonNull(view.lane(source, choice)) : seen.lane(source, choice);
+    }
+
+    private boolean usesBag(Step step) {
+        return IntStream.range(0, step.uses())
+                .map(step::end)
+                .anyMatch(end -> step.pick(end) != null
+                        && view.end(end) instanceof OwnEnd own
+                        && requireNonNull(own.store.keyed()).definition instanceof Primitive.Bag);
+    }
+
+    /** Whether the step has a younger item at the waiter's source, or else only younger ones. */
+    private boolean passesOver(Step step, @Nullable Snapshot seen, Waiter waiter) {
+        boolean allYounger = true;
+        for (int use = 0; use < step.uses(); use++) {
+            int end = step.end(use);
+            if (view.end(end).kind().source()) {
+                Lane lane = lane(seen, end, step.choice(use));
+                if (lane.end.equals(waiter.lane().end)) {
+                    return new Waiter(lane, step.pick(end)).rank() > waiter.rank();
+                }
+                allYounger &= lane.since > waiter.lane().since;
+            }
+        }
+        return allYounger;
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tidelock.model;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.Connector.Channel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The bags and pools of a connector, which choose their items one after another. */
+public final class Racks {
+    private final List<Channel> channels;
+
+    /** By node, the synchronous channels that write it. */
+    private final Map<Integer, List<Channel>> writers = new HashMap<>();
+
+    private final Map<Integer, Channel> readers = new HashMap<>();
+    private final Map<Integer, Integer> poolsByOutput = new HashMap<>();
+    private final int[] turns;
+    private final BitSet begun = new BitSet();
+    private int lastTurn;
+
+    private Racks(Connector connector) {
+        channels = connector.channels();
+        turns = new int[channels.size()];
+    }
+
+    public static boolean isRack(Primitive primitive) {
+        return primitive instanceof Primitive.Keyed keyed && keyed.isRack();
+    }
+
+    /**
+     * By channel, the place of a rack in the order of choosing, from 1, and otherwise 0. Bags come first, and then pools, each as they were
+     * declared. A pool whose item can ask another comes before that one.
+     *
+     * @throws IllegalArgumentException if a pool's item can come to ask that pool in the same step
+     */
+    public static int[] turns(Connector connector) {
+        Racks racks = new Racks(connector);
+        if (connector.channels().stream().anyMatch(channel -> isRack(channel.primitive()))) {
+            racks.number();
+        }
+        return racks.turns;
+    }
+
+    private void number() {
+        for (int index = 0; index < channels.size(); index++) {
+            Channel channel = channels.get(index);
+            if (channel.primitive() instanceof Primitive.Pool) {
+                poolsByOutput.put(channel.outputs().getFirst(), index);
+            } else if (isRack(channel.primitive())) {
+                turns[index] = ++lastTurn;
+            } else if (!(channel.primitive() instanceof Primitive.Keyed
+                    || channel.primitive() instanceof Primitive.Fifo)) {
+                channel.inputs().forEach(node -> readers.put(node, channel));
+                channel.outputs()
+                        .forEach(node -> writers.computeIfAbsent(node, _ -> new ArrayList<>())
+                                .add(channel));
+            }
+        }
+        poolsByOutput.values().stream().sorted().forEach(this::numberAfterItsAskers);
+    }
+
+    private void numberAfterItsAskers(int pool) {
+        Deque<Integer> path = new ArrayDeque<>(List.of(pool));
+        while (turns[pool] == 0) {
+            int last = path.element();
+            begun.set(last);
+            OptionalInt asker = askers(last).filter(other -> turns[other] == 0).min();
+            if (asker.isEmpty()) {
+                turns[path.pop()] = ++lastTurn;
+            } else if (begun.get(asker.getAsInt())) {
+                throw new IllegalArgumentException(channels.get(last).origin()
+                        + ": what a pool gives cannot lead to its own ask without a buffer between them");
+            } else {
+                path.push(asker.getAsInt());
+            }
+        }
+    }
+
+    /** The pools whose items can get to this one's {@code ask} within a step. */
+    private IntStream askers(int pool) {
+        Channel picker = requireNonNull(readers.get(channels.get(pool).outputs().getFirst()));
+        Set<Integer> reached = new HashSet<>(Set.of(picker.inputs().get(Primitive.Pool.ASK)));
+        Deque<Integer> open = new ArrayDeque<>(reached);
+        while (!open.isEmpty()) {
+            for (Channel writer : writers.getOrDefault(open.remove(), List.of())) {
+                writer.inputs().stream().filter(reached::add).forEach(open::add);
+            }
+        }
+        return reached.stream().filter(poolsByOutput::containsKey).mapToInt(poolsByOutput::get);
+    }
+}

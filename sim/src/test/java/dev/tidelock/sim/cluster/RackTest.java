@@ -1,0 +1,275 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Settings;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pools, bags, and waiting puts that cannot flow. */
+final class RackTest {
+    private static final String FITS = "b.kind == a.kind && b.size >= a.size";
+    private static final String POOL =
+            "(add, remove, ask, got) { pool<\"value.id\", \"%s\", 100000>(add, remove, ask, got) }";
+    private static final String BOOKING = """
+    (in, berth, truck, out) {
+      %s(in, ask)
+      pool<"value.id", "FITS", 100000>(berth, never, ask, b) pool<"value.id", "FITS", 100000>(truck, never, ask, t)
+      binop<"[a.id, b.id]">(b, t, out)
+    }""".replace("FITS", FITS);
+
+    private static Value thing(int id, String kind, int size) {
+        return Value.json("{\"id\":%d,\"kind\":\"%s\",\"size\":%d}".formatted(id, kind, size));
+    }
+
+    private static List<String> why(Lockstep cluster, String port, End.Kind kind) {
+        var admin = cluster.hostOf(port).engine.admin();
+        PartReport part = admin.report().getFirst();
+        int region = part.ends().stream()
+                .filter(end -> end.name().equals(port))
+                .findFirst()
+                .orElseThrow()
+                .region();
+        List<Explanation.Cause> causes = new ArrayList<>();
+        admin.why(part.deployment(), region, cluster.shardOf(port), kind, port, found -> causes.addAll(found.causes()));
+        cluster.run(5);
+        return causes.stream().map(Object::toString).toList();
+    }
+
+    @Test
+    void aPoolGivesItsOldestItemThatFitsThroughAFailoverARestartAndAChange() throws IOException {
+        Lockstep cluster = new Lockstep(POOL.formatted(FITS), "");
+        Service add = cluster.open("add");
+        add.putAll(List.of(
+                thing(1, "dry", 20),
+                thing(2, "cold", 40),
+                thing(3, "dry", 45),
+                thing(4, "dry", 40),
+                thing(5, "dry", 40)));
+        cluster.open("remove").put(Value.json("4.0"));
+        cluster.run(50);
+        cluster.elect(0);
+        cluster.run(50);
+        cluster.restart(0);
+        cluster.change(POOL.formatted("a.size <= b.size && a.kind == b.kind"), "")
+                .finish();
+
+        Service got = cluster.open("got");
+        got.takeAll(4);
+        cluster.open("ask")
+                .putAll(List.of(thing(0, "dry", 40), thing(0, "dry", 40), thing(0, "dry", 10), thing(0, "dry", 10)));
+        cluster.run(50);
+
+        assertThat(got.taken).containsExactly(thing(3, "dry", 45), thing(5, "dry", 40), thing(1, "dry", 20));
+    }
+
+    @Test
+    void anIdThatIsHeldIsRefusedUntilItsItemHasLeft() {
+        Lockstep cluster = new Lockstep(POOL.formatted("true"), "");
+        Service add = cluster.open("add");
+        add.putAll(List.of(thing(1, "a", 1), thing(1, "b", 2)));
+        assertThat(add.hears()).containsExactly("1 completed", "2 refused");
+        assertThat(add.lastRefusal).contains("holds an item with the id 1");
+
+        Service remove = cluster.open("remove");
+        remove.putAll(List.of(item(7), Value.json("[1]"), item(1)));
+        assertThat(remove.hears()).containsExactly("1 completed", "2 refused", "3 completed");
+        add.put(thing(1, "b", 2));
+        assertThat(add.hears()).containsExactly("3 completed");
+    }
+
+    @Test
+    void poolsChooseInTheOrderOfTheirDeclaration() {
+        String pools =
+                "pool<\"value\", \"true\", 9>(%s, never, ask, %s) pool<\"value\", \"true\", 9>(%s, never, ask, %s)";
+        Map<String, String> expected =
+                Map.of(pools.formatted("p", "x", "q", "y"), "[1,2]", pools.formatted("q", "y", "p", "x"), "[2,1]");
+        expected.forEach((declared, booking) -> {
+            Lockstep cluster = new Lockstep(
+                    "(p, q, ask, out) { " + declared + " both<\"a != b\", \"[a, b]\">(x, y, out) }"
+                            + " both<test:string, make:string>(a?, b?, c!) { #RBA {a, b, c} test(a, b), c = make(a, b) }",
+                    "");
+            Stream.of("p", "q").forEach(port -> cluster.open(port).putAll(List.of(item(1), item(2))));
+            cluster.run(10);
+            Service out = cluster.open("out");
+            out.take();
+            cluster.open("ask").put(item(0));
+            cluster.run(10);
+
+            assertThat(out.taken).containsExactly(Value.json(booking));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sync", "bag<100000>"})
+    void requestsThatNothingFitsAreTriedOnceAndThenOnlyForAnItemThatFits(String entry) {
+        Lockstep cluster = new Lockstep(BOOKING.formatted(entry), "");
+        Service berth = cluster.open("berth");
+        Service truck = cluster.open("truck");
+        Service good = cluster.open("in");
+        Service out = cluster.open("out");
+        out.takeAll(1000);
+        berth.putAll(
+                IntStream.range(-10, 0).mapToObj(id -> thing(id, "dry", 45)).toList());
+        truck.put(thing(-1, "dry", 20));
+        cluster.run(10);
+        IntStream.range(0, 100)
+                .forEach(client -> cluster.open("in", "unfit" + client).put(thing(0, "dry", 45)));
+        cluster.run(10);
+
+        for (int id = 0; id < 200; id++) {
+            berth.put(thing(id, "dry", 45));
+            truck.put(thing(id, "dry", 40));
+            cluster.run(1);
+            good.put(thing(0, "dry", 40));
+            cluster.run(1);
+        }
+        cluster.run(10);
+
+        assertThat(out.taken).hasSize(200);
+        assertThat(cluster.count("sleeps")).isEqualTo(100);
+        assertThat(why(cluster, "out", End.Kind.TAKE))
+                .singleElement()
+                .asString()
+                .contains("nothing in the pool truck->t fits");
+
+        truck.put(thing(999, "dry", 45));
+        cluster.run(10);
+
+        assertThat(out.taken.getLast()).isEqualTo(Value.json("[190,999]"));
+        assertThat(cluster.count("sleeps")).as("one truck wakes one request").isEqualTo(100);
+    }
+
+    @Test
+    void putsThatNoWaitingPartnerSuitsSleepWhileOthersComeAndGo() {
+        Lockstep cluster = new Lockstep(
+                "(ask, berth, truck, out) { all<\"b.kind == a.kind && c.size >= a.size\">(ask, berth, truck, out) }"
+                        + " all<test:string>(a?, b?, c?, out!) { #RBA {a, b, c, out} test(a, b, c), out = c }",
+                "");
+        List<Service> resources = new ArrayList<>();
+        for (int id = 0; id < 60; id++) {
+            resources.add(cluster.open(id % 2 == 0 ? "berth" : "truck", "resource" + id));
+            resources.getLast().putAll(Collections.nCopies(20, thing(id, "dry", 40)));
+        }
+        IntStream.range(0, 20)
+                .forEach(client -> cluster.open("ask", "unfit" + client).put(thing(0, "dry", 45)));
+        Service out = cluster.open("out");
+        out.takeAll(1000);
+        Service good = cluster.open("ask");
+        good.put(thing(0, "dry", 40));
+        cluster.run(10);
+        good.put(thing(0, "dry", 40));
+        cluster.run(10);
+        long settled = cluster.count("sleeps");
+
+        cluster.run(300, () -> good.keepOpen(1, thing(0, "dry", 40)));
+
+        assertThat(out.taken).hasSizeGreaterThan(100);
+        assertThat(cluster.count("sleeps") - settled)
+                .as("only the two resources that each step uncovers")
+                .isLessThanOrEqualTo(2L * out.taken.size());
+    }
+
+    @Test
+    void whyNamesEachPoolThatARequestLacksAndThePairsOnWhichTheTestFails() {
+        Lockstep cluster = new Lockstep(BOOKING.formatted("sync"), "");
+        cluster.open("berth").put(thing(1, "cold", 45));
+        cluster.open("truck").put(Value.json("{\"id\":1,\"kind\":\"dry\"}"));
+        cluster.open("out").take();
+        Service ask = cluster.open("in");
+        ask.put(thing(0, "dry", 40));
+
+        assertThat(ask.hears()).isEmpty();
+        assertThat(why(cluster, "in", End.Kind.PUT))
+                .satisfiesExactlyInAnyOrder(
+                        cause -> assertThat(cause)
+                                .contains("pool berth->b fits a waiting request")
+                                .doesNotContain("failed"),
+                        cause -> assertThat(cause).contains("pool truck->t fits a waiting request", "failed", "size"));
+    }
+
+    @Test
+    void aSearchThatOutlastsItsTurnIsNoReasonToLoseOrRefuseARequest() {
+        Lockstep cluster =
+                new Lockstep(POOL.formatted("a.id in [b.id]").replace("ask, got) {", "in, got) { lossy(in, ask)"), "");
+        Service add = cluster.open("add");
+        add.putAll(IntStream.range(0, 3000).mapToObj(id -> thing(id, "dry", 1)).toList());
+        Service got = cluster.open("got");
+        got.take();
+        cluster.run(50);
+        cluster.host(0).nanosPerReading = Clock.MILLISECOND;
+        cluster.host(0).jobsHeld = true;
+        Service ask = cluster.open("in");
+        ask.poll(0, thing(2999, "dry", 1));
+        cluster.run(5);
+        ask.poll(0, thing(2999, "dry", 1));
+        cluster.run(200);
+        assertThat(cluster.count("searches_aside")).isPositive();
+        add.put(thing(3000, "dry", 1));
+        cluster.run(5);
+        cluster.host(0).jobsHeld = false;
+        cluster.run(200);
+
+        assertThat(got.taken).containsExactly(thing(2999, "dry", 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(in, out) { bag<1000>(in, out) }",
+                "(in, ask, out) { pool<\"value.id\", \"true\", 1000>(in, never, ask, out) }"
+            })
+    void theirItemsCountTowardsMaxBytes(String definition) {
+        Lockstep cluster = Lockstep.of(Scenario.compile(definition), "", new Settings(0, 2000L));
+        Service in = cluster.open("in");
+        for (int id = 0; id < 500; id++) {
+            in.put(thing(id, "dry", 1));
+            cluster.run(1);
+        }
+        cluster.run(100);
+
+        assertThat(in.completions()).isBetween(50, 200);
+    }
+
+    @Test
+    void placementMayNotCutTheirRegions() {
+        assertThatThrownBy(() -> new Lockstep(POOL.formatted("true"), "add=0 got=1"))
+                .hasMessageContaining("may not cut a region of pool<");
+        assertThatThrownBy(() -> new Lockstep("(in, x, y) { bag<9>(in, x) sync(x, y) }", "x=0 y=1"))
+                .hasMessageContaining("may not cut a region that reads bag<9>");
+        assertThat(new Lockstep("(in, out) { bag<9>(in, out) }", "in=0 out=1").shards())
+                .hasSize(2);
+    }
+
+    @Test
+    void aPoolMayNotAskItself() {
+        assertThatThrownBy(() -> new Lockstep(
+                        "(add, in) { sync(in, ask) pool<\"value\", \"true\", 9>(add, never, ask, ask) }", ""))
+                .hasMessageContaining("cannot lead to its own ask");
+    }
+
+    @Test
+    void promisesHoldUnderFaults() {
+        Seeds seeds = Seeds.run(Simulation::runRacks, 1, 240);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isGreaterThan(180);
+        assertThat(seeds.totals())
+                .extractingByKeys("sleeps", "searches_aside", "redeploy", "move", "restore")
+                .doesNotContain(0L);
+    }
+}
