@@ -44,8 +44,6 @@ final class Pickers {
 
     private static boolean testsFit(Channel channel) {
         return channel.primitive() instanceof Primitive.Rules automaton
-                && automaton.rules().stream()
-                        .flatMap(rule -> rule.guards().stream())
-                        .anyMatch(Guard.Fits.class::isInstance);
+                && automaton.picksFromPool();
     }
 }

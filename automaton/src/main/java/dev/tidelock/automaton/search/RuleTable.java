@@ -76,14 +76,14 @@ public final class RuleTable {
     private final BitSet itemCells;
     private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
 
-    RuleTable(List<Rule> rules, int inputs, int outputs, int[] cells) {
+    RuleTable(Primitive.Rules automaton, int inputs, int outputs, int[] cells) { List<Rule> rules = automaton.rules();
         this.cells = cells;
         itemCells = ItemCells.of(rules);
         feeds = new BitSet[outputs];
         Arrays.setAll(feeds, _ -> new BitSet());
         rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
         originates = Arrays.stream(rows).anyMatch(row -> row.originates);
-        isPicker = rules.stream().flatMap(rule -> rule.guards().stream()).anyMatch(Guard.Fits.class::isInstance);
+        isPicker = automaton.picksFromPool();
         if (isPicker) {
             // So a search that needs the output seeks the request first, and can then look the item up.
             feeds[0].clear();

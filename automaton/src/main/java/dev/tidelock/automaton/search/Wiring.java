@@ -169,7 +169,7 @@ final class Wiring {
                         Kind.RULES,
                         in,
                         out,
-                        new RuleTable(rules.rules(), in.length, out.length, shifted(atom.cells(), firstEnd)));
+                        new RuleTable(rules, in.length, out.length, shifted(atom.cells(), firstEnd)));
             case Primitive.InletCheck check ->
                 new Atom(Kind.TRANSFORMER, in, out, Expression.checking(new InletCheck(check)));
             case Primitive.ResultCheck _ -> new Atom(Kind.TRANSFORMER, in, out, Expression.checkingResult());

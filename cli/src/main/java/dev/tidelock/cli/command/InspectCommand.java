@@ -46,7 +46,7 @@ final class InspectCommand implements Callable<Integer> {
             names = {"--key", "--from"},
             paramLabel = "KEY",
             description =
-                    "List only what joins and jobs hold for this key, and what logs hold from this offset on. Write a string of digits with JSON's quotation marks.")
+                    "List only what joins, jobs, mailboxes and pools hold for this key, and what logs hold from this offset on. Write a string of digits with JSON's quotation marks.")
     @Nullable
     String key;
 
@@ -77,7 +77,7 @@ final class InspectCommand implements Callable<Integer> {
             }
         }
         if (key != null && !output.json && first.buffers().stream().anyMatch(InspectCommand::isLeftOut)) {
-            Output.note("Only joins and jobs have keys. To see what the other buffers hold, leave out --key.");
+            Output.note("Only joins, jobs, mailboxes and pools have keys. To see what the other buffers hold, leave out --key.");
         }
         List<String> unreachable = replies.stream()
                 .flatMap(reply -> reply.unreachable().stream())

@@ -137,7 +137,7 @@ final class Diagram {
                 "fifo<" + fifo.capacity() + ">" + (fifo.initial().isEmpty() ? "" : " full");
             case Primitive.Keyed keyed -> keyed.source();
             case Primitive.Router _ -> "xrouter";
-            case Primitive.Rules _ -> "#RBA";
+            case Primitive.Rules rules -> rules.picksFromPool() ? "fits" : "#RBA";
             default -> Ascii.toLowerCase(primitive.getClass().getSimpleName());
         };
     }
