@@ -562,3 +562,9 @@ No second model had read these when they were made.
 | Test | Why it changed | Now |
 |---|---|---|
 | `TenantsTest.noAdminCallShowsAServiceWhatIsAnothers` | It wanted every method refused to a token for a port. `history` shows such a token its own operations. | The connector has a history with another client's puts, and the token must get an empty page. All other methods are refused as before. |
+
+## Pools and bags
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `RandomConnectorsTest.everyKindOfChannelIsDrawn` | Bags and pools have a generator of their own, so that the seeds that other tests name keep their connectors. | Each kind of channel must be drawn by one of the two generators. |

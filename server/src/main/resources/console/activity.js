@@ -3,7 +3,7 @@
 /** Channels whose input cannot flow unless their output does. */
 const PASS_EVERYTHING = new Set(["Sync", "Transformer"]);
 
-const BUFFERS = new Set(["Fifo", "Delay", "Join", "Jobs"]);
+const BUFFERS = new Set(["Fifo", "Delay", "Join", "Jobs", "Bag", "Pool"]);
 
 /** @param {string} primitive */
 export function isBuffer(primitive) {
@@ -139,6 +139,7 @@ class Inference {
     let left = end.waiting;
     for (const index of chain?.reverse() ?? []) {
       this.activity.flowing[index] = Number(moved);
+      if (!isBuffer(this.connector.channels[index].primitive.is)) continue;
       this.activity.fill[index] = Math.min(left, this.connector.channels[index].primitive.capacity ?? 0);
       left -= this.activity.fill[index];
     }

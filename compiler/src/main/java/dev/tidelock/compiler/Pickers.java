@@ -2,7 +2,6 @@ package dev.tidelock.compiler;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
-import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Racks;
 import java.util.List;
@@ -43,7 +42,6 @@ final class Pickers {
     }
 
     private static boolean testsFit(Channel channel) {
-        return channel.primitive() instanceof Primitive.Rules automaton
-                && automaton.picksFromPool();
+        return channel.primitive() instanceof Primitive.Rules automaton && automaton.picksFromPool();
     }
 }

@@ -321,8 +321,11 @@ public sealed interface Primitive {
 
     /** A rule-based automaton: in a step, at most one of its rules fires. */
     record Rules(List<Cell> cells, List<Rule> rules) implements Primitive {
-/** Whether it is the {@linkplain Pool#picker picker} of a pool. */
-public boolean picksFromPool() { return rules.stream().flatMap(rule -> rule.guards().stream()).anyMatch(Guard.Fits.class::isInstance); } }
+        /** Whether it is the {@linkplain Pool#picker picker} of a pool. */
+        public boolean picksFromPool() {
+            return rules.stream().flatMap(rule -> rule.guards().stream()).anyMatch(Guard.Fits.class::isInstance);
+        }
+    }
 
     /** Memory of a rule-based automaton; it starts empty if {@code initial} is null. */
     record Cell(String name, @Nullable Value initial) {}

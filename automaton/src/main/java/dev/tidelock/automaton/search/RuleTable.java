@@ -76,7 +76,8 @@ public final class RuleTable {
     private final BitSet itemCells;
     private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
 
-    RuleTable(Primitive.Rules automaton, int inputs, int outputs, int[] cells) { List<Rule> rules = automaton.rules();
+    RuleTable(Primitive.Rules automaton, int inputs, int outputs, int[] cells) {
+        List<Rule> rules = automaton.rules();
         this.cells = cells;
         itemCells = ItemCells.of(rules);
         feeds = new BitSet[outputs];

@@ -49,7 +49,7 @@ class OwnStateTest {
     }
 
     private static List<Boolean> holdItems(Rule... rules) {
-        var table = new RuleTable(List.of(rules), 1, 0, new int[] {0, 1});
+        var table = new RuleTable(new Primitive.Rules(List.of(), List.of(rules)), 1, 0, new int[] {0, 1});
         return List.of(table.holdsItems(0), table.holdsItems(1));
     }
 

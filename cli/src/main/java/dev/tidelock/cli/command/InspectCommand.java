@@ -77,7 +77,8 @@ final class InspectCommand implements Callable<Integer> {
             }
         }
         if (key != null && !output.json && first.buffers().stream().anyMatch(InspectCommand::isLeftOut)) {
-            Output.note("Only joins, jobs, mailboxes and pools have keys. To see what the other buffers hold, leave out --key.");
+            Output.note(
+                    "Only joins, jobs, mailboxes and pools have keys. To see what the other buffers hold, leave out --key.");
         }
         List<String> unreachable = replies.stream()
                 .flatMap(reply -> reply.unreachable().stream())

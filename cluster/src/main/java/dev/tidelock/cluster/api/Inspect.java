@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit the most items to show of each buffer; 0 for the default
  * @param asText gives each value as a string with its JSON text, which no parser on the way can alter
- * @param key if not null, only what joins and jobs hold for this key is listed, and what logs hold from this offset on. It is read as JSON if it is a number or has quotation marks.
+ * @param key if not null, only what buffers with keys hold for this key is listed, and what logs hold from this offset on. It is read as JSON if it is a number or has quotation marks.
  * @param after the {@code next} of the last reply for that key
  */
 public record Inspect(
@@ -54,7 +54,7 @@ public record Inspect(
      *
      * @param fill null if a shard that may hold some did not answer
      * @param itemsInGroups null unless it is a join, whose {@code fill} counts groups
-     * @param searched null unless a key was asked for. Only joins and jobs with keys are searched, and only while the reply has room.
+     * @param searched null unless a key was asked for. Only buffers with keys are searched, and only while the reply has room.
      */
     public record BufferContent(
             String name,

@@ -22,7 +22,8 @@ class RandomConnectorsTest {
             Set.of(Primitive.InletCheck.class, Primitive.ResultCheck.class);
 
     private static final List<Primitive> DRAWN = LongStream.range(0, 300)
-            .mapToObj(RandomConnectors::generateMixed)
+            .boxed()
+            .flatMap(seed -> Stream.of(RandomConnectors.generateMixed(seed), RandomConnectors.generateWithRacks(seed)))
             .flatMap(connector -> connector.channels().stream())
             .map(Connector.Channel::primitive)
             .toList();

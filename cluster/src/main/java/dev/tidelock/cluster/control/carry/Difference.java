@@ -168,7 +168,10 @@ public final class Difference {
         if (test.isPresent()) {
             return "expect<\"" + test.get() + "\">";
         }
-        if (primitive instanceof Primitive.Rules rules && rules.picksFromPool()) { return "ask and got of a pool"; } String name = primitive.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+        if (primitive instanceof Primitive.Rules rules && rules.picksFromPool()) {
+            return "ask and got of a pool";
+        }
+        String name = primitive.getClass().getSimpleName().toLowerCase(Locale.ROOT);
         return name
                 + switch (primitive) {
                     case Primitive.Fifo fifo ->
