@@ -20,7 +20,6 @@ import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Edit;
-import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
@@ -500,11 +499,10 @@ public final class Controller implements Copy.CatalogDuty {
         };
     }
 
-    /** A server that comes back may know only servers that have been removed since, and so have nobody to ask. */
+    /** A server that comes back may know only servers that have left the catalog since, and so have nobody to ask. */
     private void hailTheAbsent(CatalogWriter writer, Roster roster) {
         while (!Waiting.stopping()) {
             List<String> absent = writer.committed().members().stream()
-                    .filter(enrolment -> enrolment.state() != Enrolment.State.ACTIVE)
                     .map(enrolment -> enrolment.server().id())
                     .filter(server -> !roster.present(server))
                     .toList();

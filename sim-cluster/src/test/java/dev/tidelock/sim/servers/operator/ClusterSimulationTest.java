@@ -54,6 +54,8 @@ class ClusterSimulationTest {
                         "pool is changed",
                         "pool is restored",
                         "item is unclaimed",
+                        "name is retired",
+                        "share is deferred",
                         "subscriber seeks",
                         "power fails in a disk call",
                         "restore ends",

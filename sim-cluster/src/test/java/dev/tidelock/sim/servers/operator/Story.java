@@ -46,6 +46,7 @@ public final class Story {
         Topic.prepare();
         PostOffice.prepare();
         Harbour.prepare();
+        Crowd.prepare();
     }
 
     public static BooleanSupplier play(World world) {
@@ -62,6 +63,9 @@ public final class Story {
                 world.mix.faulty && world.chance(0.35) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
         if (disaster == null && world.mix.hasTopic) {
             stage.residents.add(new Topic(stage));
+        }
+        if (disaster == null && world.mix.hasCrowd) {
+            stage.residents.add(new Crowd(stage));
         }
         if (disaster == null && world.mix.hasMailbox) {
             stage.residents.add(new PostOffice(stage));

@@ -45,6 +45,9 @@ public final class Mix {
     /** Likewise, one with a bag and pools. */
     public final boolean hasPools;
 
+    /** Likewise, a wire with thousands of writers and heavy items. */
+    public final boolean hasCrowd;
+
     /** How often a message or a thread is held up for long. */
     final double lateness;
 
@@ -75,6 +78,7 @@ public final class Mix {
                 Duration.ofSeconds(dice.pick(List.of(4, 60))),
                 Duration.ofMillis(dice.pick(List.of(500, 3000))),
                 new ReplicationOptions(bulky ? 1 << 20 : dice.pick(List.of(16 << 10, 128 << 10, 1 << 20))));
+        hasCrowd = !beginsAtEarlierLevel && !bulky && dice.chance(0.06);
         hasMailbox = !beginsAtEarlierLevel && (bulky || dice.chance(0.25));
         hasHistory = !beginsAtEarlierLevel && dice.chance(bulky ? 0.5 : 0.25);
         hasPools = !beginsAtEarlierLevel && dice.chance(0.15);
