@@ -131,7 +131,7 @@ final class Archive extends Resident {
     @Override
     void auditRestored(Span cut) {
         Set<Line> lines = new HashSet<>(linesOf(readAll()));
-        if (trimmedNanos < cut.sentNanos()) {
+        if (trimmedNanos <= cut.sentNanos()) {
             require(
                     Collections.disjoint(lines, trimmed),
                     "a restore brings back steps that were trimmed before the cut");

@@ -1,8 +1,5 @@
 package dev.tidelock.sim.servers.operator;
 
-import dev.tidelock.verify.Call;
-import dev.tidelock.model.Value;
-import dev.tidelock.model.Connector;
 import static dev.tidelock.sim.servers.world.World.require;
 
 import com.google.common.collect.Lists;
@@ -12,8 +9,11 @@ import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Value;
 import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.treo.Treo;
+import dev.tidelock.verify.Call;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
