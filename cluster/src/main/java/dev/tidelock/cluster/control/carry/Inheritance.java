@@ -35,24 +35,26 @@ public final class Inheritance {
     private @Nullable Lineage present;
     private long dropped;
 
-    /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
+    /** See {@link Comparison}. */
     public Inheritance(List<Found> found, Layout layout, @Nullable Definition before, Definition after) {
+        this(found, layout, new Comparison(before, after));
+    }
+
+    public Inheritance(List<Found> found, Layout layout, Comparison comparison) {
+        Definition after = comparison.after;
         List<Stock> stocks = Found.stocks(found);
         stocks.forEach(stock -> unassigned.put(Layouts.EndName.of(stock), stock));
         allotment = new Allotment(stocks, after);
-        if (before == null) {
+        if (comparison.succession == null) {
             drop(after.intent().drop());
             lineage = lineage.with(dropped, List.of(), null);
         } else {
-            bequeath(
-                    new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
-                    layout,
-                    after.intent());
+            bequeath(comparison.succession, layout, after.intent());
         }
         undelivered(List.copyOf(unassigned.values()), layout)
                 .forEach(stock -> losses.add(Difference.holds(stock)
                         + ", and the running connector's definition is lost [--drop '" + stock.name() + "']"));
-        judgePorts(layout, after);
+        judgePorts(layout, comparison.newEnds);
     }
 
     /** They are whole only if there are no {@link #losses}. */
@@ -155,8 +157,7 @@ public final class Inheritance {
         }
     }
 
-    private void judgePorts(Layout layout, Definition after) {
-        Set<Layouts.EndName> ends = Layouts.ends(after.plan()).keySet();
+    private void judgePorts(Layout layout, Set<Layouts.EndName> ends) {
         long goneBytes = 0;
         for (Stock stock : unassigned.values()) {
             if (stock.kind().port() && !stock.isHistory() && !ends.contains(Layouts.EndName.of(stock))) {

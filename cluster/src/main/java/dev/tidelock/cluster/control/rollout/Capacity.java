@@ -19,8 +19,8 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
         calls.all(layout.shards(), shard -> room.space(shard, layout.id()));
     }
 
-    /** Sets the memory aside that the new parts need, and tries out whether they can be built. */
-    void reserve(Definition after, Consignments consignments, Layout source) {
+    /** Sets the memory aside that the new parts need. */
+    void reserve(Consignments consignments, Layout source) {
         List<String> fullDisks = DiskRoom.shortages(writer.committed(), calls, consignments.diskBytes());
         if (!fullDisks.isEmpty()) {
             throw Refusals.of(
@@ -38,7 +38,6 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
                     shortages,
                     "take some items first, or spread it over more servers");
         }
-        after.plan().parts().forEach(TrialInstall::requireInstallable);
     }
 
     void release() {

@@ -48,7 +48,8 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
             if (!losses.isEmpty()) {
                 throw Refusals.unsafe(row.name(), losses);
             }
-            capacity.reserve(definition, consignments, source);
+            capacity.reserve(consignments, source);
+            definition.plan().parts().forEach(TrialInstall::requireInstallable);
         } catch (ClusterException e) {
             if (e.kind() != ClusterException.Kind.REFUSED) {
                 throw e;

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.catalog.Heirs;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Refusal;
 import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.cluster.control.carry.Comparison;
 import dev.tidelock.cluster.control.carry.Consignments;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Inheritance;
@@ -50,19 +51,22 @@ record Replacement(
 
     private Deployment decide(Freezing change) {
         Layout old = change.old();
+        // All that needs no count of the items is done while the connector still runs.
+        Definition after = row.keepDefinition(change.next());
+        after.plan().parts().forEach(TrialInstall::requireInstallable);
+        var comparison = new Comparison(row.oldDefinition(change, after), after);
         // Once it is being filled, the connector would stand still for as long as a new shard has no leader.
         capacity.requireShards(change.next());
         beginSaving(change);
         List<Found> stocks = standstill.reach(old, "");
-        Definition after = row.definition(change.next());
-        var inheritance = new Inheritance(stocks, old, row.oldDefinition(change, after), after);
+        var inheritance = new Inheritance(stocks, old, comparison);
         if (!inheritance.losses().isEmpty()) {
             ClusterException refusal = Refusals.unsafe(row.name(), inheritance.losses());
             return row.in(new State.Resuming(inheritance.refused(old), Refusal.of(refusal)));
         }
         Refusals.requireUncontested(row.name(), inheritance, row.level());
         Heirs heirs = inheritance.heirs();
-        capacity.reserve(after, new Consignments(heirs, stocks, after), old);
+        capacity.reserve(new Consignments(heirs, stocks, after), old);
         return row.endedBy(
                 new Filling(old, change.next().withLineage(inheritance.lineage()), heirs), orders.countSteps(old));
     }

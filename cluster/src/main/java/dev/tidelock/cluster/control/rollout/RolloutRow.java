@@ -11,6 +11,7 @@ import dev.tidelock.cluster.catalog.Pruning;
 import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.rpc.Waiting;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class RolloutRow {
     private final String name;
     private final CatalogWriter writer;
     private volatile Known known;
+
+    /** By layout. Reading a wide one takes as long as a tenth of a second, for which its ports would wait. */
+    private Map<Long, Definition> kept = Map.of();
 
     RolloutRow(String name, CatalogWriter writer) {
         this.name = name;
@@ -70,6 +74,9 @@ final class RolloutRow {
 
     /** Returns false, and writes nothing, if another has written since it was read. */
     boolean write(Deployment next, @Nullable Definition redefined) {
+        if (redefined != null || !(next.state() instanceof Changing)) {
+            kept = Map.of();
+        }
         var stamp = new AtomicLong();
         writer.update(edit -> {
             if (edit.base().deployments().stamp(name) == known.stamp) {
@@ -114,7 +121,15 @@ final class RolloutRow {
     /** Null if it was lost with the catalog. */
     @Nullable
     Definition findDefinition(Layout layout) {
-        return writer.definition(layout.id());
+        Definition definition = kept.get(layout.id());
+        return definition != null ? definition : writer.definition(layout.id());
+    }
+
+    /** As {@link #definition}, which need not read it again until the change has ended. */
+    Definition keepDefinition(Layout layout) {
+        Definition definition = definition(layout);
+        kept = Map.of(layout.id(), definition);
+        return definition;
     }
 
     Definition definition(Layout layout) {
