@@ -164,6 +164,12 @@ public interface Admin {
     /** As {@link #report()}, on one part. */
     Optional<PartReport> report(long deployment);
 
+    /** As in {@link PartReport}. */
+    record Drainage(boolean drained, boolean outOfStep) {}
+
+    /** Spares a wide part the rest of its report. */
+    Optional<Drainage> drainage(long deployment);
+
     /**
      * What has become of some parts since they were last sampled.
      *

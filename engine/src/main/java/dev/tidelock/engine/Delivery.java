@@ -24,7 +24,7 @@ public record Delivery(
         List<ByteString> pieces,
         boolean last,
         ByteString partJson) {
-    /** Encodes the part on the sender's thread. For a wide one, that would keep the shard waiting. */
+    /** Encodes the part. */
     public Delivery(
             long deployment,
             long attempt,

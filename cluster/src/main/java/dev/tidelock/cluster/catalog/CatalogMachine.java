@@ -20,18 +20,29 @@ import org.jspecify.annotations.Nullable;
 
 /** One of the catalog's own copies: the catalog, and the definitions of the layouts that it names. */
 public final class CatalogMachine implements StateMachine {
-    /** A log record, or a snapshot. Definitions are packed, by the id of their layout, but those of partitions are shared. */
+    /**
+     * A log record, or a snapshot. Definitions are packed, by the id of their layout, but those of partitions are shared.
+     *
+     * @param abridged the ids of the layouts that have had an {@link Abridgement}
+     */
     public record Entry(
             Catalog delta,
             Map<Long, ByteString> definitions,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SharedDefinition> shared)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SharedDefinition> shared,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> abridged)
             implements Snapshot {
         public Entry {
             shared = Objects.requireNonNullElse(shared, List.of());
+            abridged = Objects.requireNonNullElse(abridged, Set.of());
         }
 
         public Entry(Catalog delta, Map<Long, ByteString> definitions) {
-            this(delta, definitions, List.of());
+            this(delta, definitions, List.of(), Set.of());
+        }
+
+        /** As the record that follows those which gave {@code base}. */
+        public ByteString recordAfter(Catalog base) {
+            return Codec.write(Abridgement.shortened(this, base));
         }
 
         @Override
@@ -90,7 +101,7 @@ public final class CatalogMachine implements StateMachine {
     }
 
     private void add(Catalog base, Entry entry) {
-        Catalog next = base.merge(entry.delta());
+        Catalog next = base.merge(Abridgement.wholeDelta(entry, base));
         definitions.addAll(entry);
         for (String connector : entry.delta().deployments().rows().keySet()) {
             Sets.difference(layoutsInUse(base, connector), layoutsInUse(next, connector))

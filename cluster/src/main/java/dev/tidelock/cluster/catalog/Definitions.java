@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -78,6 +79,6 @@ public final class Definitions {
 
     CatalogMachine.Entry entryWith(Catalog catalog) {
         return new CatalogMachine.Entry(
-                catalog, new TreeMap<>(own), SharedDefinition.merged(new TreeMap<>(shared).values()));
+                catalog, new TreeMap<>(own), SharedDefinition.merged(new TreeMap<>(shared).values()), Set.of());
     }
 }

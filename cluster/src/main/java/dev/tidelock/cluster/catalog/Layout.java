@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
@@ -219,6 +220,17 @@ public record Layout(
     public Layout withClosedPorts(Map<String, ClosedPort> closed) {
         return new Layout(
                 id, digest, size, parts, ports, closed, fragments, buffers, lineage, keptAt, format, partitioning);
+    }
+
+    boolean hasShapeOf(Layout other) {
+        return Iterables.elementsEqual(ports.entrySet(), other.ports.entrySet())
+                && fragments.equals(other.fragments)
+                && buffers.equals(other.buffers);
+    }
+
+    Layout withShape(Map<String, PortPlace> open, List<FragmentPlace> placed, List<BufferPlace> between) {
+        return new Layout(
+                id, digest, size, parts, open, closedPorts, placed, between, lineage, keptAt, format, partitioning);
     }
 
     /** Gives each part the ties that are listed under its origin. */

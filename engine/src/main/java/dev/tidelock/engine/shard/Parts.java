@@ -552,6 +552,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public Optional<Drainage> drainage(long deployment) {
+        return Optional.ofNullable(parts.get(deployment)).map(part -> new Drainage(part.isDrained(), part.isOutOfStep()));
+    }
+
+    @Override
     public List<PartReport> report() {
         return reports(parts.values());
     }

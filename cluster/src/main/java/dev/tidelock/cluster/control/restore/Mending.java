@@ -86,7 +86,7 @@ public final class Mending {
                     .filter(each -> each.shard() == target.shard())
                     .findFirst()
                     .orElseThrow();
-            var order = new Orders.Install(target, part, Portion.ALL, target.deployment(), List.of(), 1);
+            var order = new Orders.Install(target, part, Portion.ALL, target.deployment(), List.of(), 1, null);
             String hindrance = leaders.call(target.shard(), Orders.INSTALL, order, PATIENCE)
                     .hindrance();
             if (hindrance != null) {

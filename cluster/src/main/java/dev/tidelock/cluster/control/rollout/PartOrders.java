@@ -20,10 +20,13 @@ import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.model.Part;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,11 +108,32 @@ record PartOrders(String name, LongSupplier stamp, Calls calls, LeaderCalls lead
                 shard -> call(shard, Orders.FREEZE, new Orders.Freeze(target(layout, shard), savingPorts)));
     }
 
+    /** Returns a ticket for each shard. */
+    Map<Integer, Long> sendAhead(Definition definition) {
+        List<Part> parts = definition.plan().parts();
+        List<Long> tickets = calls.all(parts, part -> call(part.shard(), Orders.SEND_AHEAD, part));
+        return IntStream.range(0, parts.size()).boxed().collect(Collectors.toMap(i -> parts.get(i).shard(), tickets::get));
+    }
+
     /** Installs the parts of the definition, each with that portion of what it inherits from {@code source}. */
     void install(Layout layout, Definition definition, Portion portion, Layout source, Consignments consignments) {
-        calls.all(
-                definition.plan().parts(),
-                part -> fill(target(layout, part.shard()), part, portion, source, consignments));
+        install(layout, definition, Map.of(), portion, source, consignments);
+    }
+
+    /** A part whose ticket is of no use, as after a failover, is sent again. */
+    void install(
+            Layout layout,
+            Definition definition,
+            Map<Integer, Long> tickets,
+            Portion portion,
+            Layout source,
+            Consignments consignments) {
+        calls.all(definition.plan().parts(), part -> {
+            Orders.Target target = target(layout, part.shard());
+            Long ticket = tickets.get(part.shard());
+            return (ticket != null && hindrance(target, null, ticket, portion, source, consignments) == null)
+                    || fill(target, part, portion, source, consignments);
+        });
     }
 
     /** For parts that have their stock. */
@@ -134,14 +158,25 @@ record PartOrders(String name, LongSupplier stamp, Calls calls, LeaderCalls lead
 
     private boolean fill(
             Orders.Target target, @Nullable Part part, Portion portion, Layout source, Consignments consignments) {
-        List<Orders.Consignment> own = consignments.to(target.shard());
-        var order = new Orders.Install(target, part, portion, source.id(), own, consignments.receivers());
-        String obstacle = leaders.call(target.shard(), Orders.INSTALL, order, own.isEmpty() ? PATIENCE : FILL_PATIENCE)
-                .hindrance();
+        String obstacle = hindrance(target, part, null, portion, source, consignments);
         if (obstacle != null) {
             throw Waiting.unavailable(obstacle);
         }
         return true;
+    }
+
+    /** Gives an {@link Orders.Install}, and returns null if it was done. */
+    private @Nullable String hindrance(
+            Orders.Target target,
+            @Nullable Part part,
+            @Nullable Long ticket,
+            Portion portion,
+            Layout source,
+            Consignments consignments) {
+        List<Orders.Consignment> own = consignments.to(target.shard());
+        var order = new Orders.Install(target, part, portion, source.id(), own, consignments.receivers(), ticket);
+        return leaders.call(target.shard(), Orders.INSTALL, order, own.isEmpty() ? PATIENCE : FILL_PATIENCE)
+                .hindrance();
     }
 
     private static List<Found> gather(Calls calls, List<Integer> shards, IntFunction<Exports.Stocks> ask) {

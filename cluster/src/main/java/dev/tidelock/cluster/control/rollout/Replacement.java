@@ -24,6 +24,7 @@ import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.net.Levels;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -52,11 +53,12 @@ record Replacement(
     private Deployment decide(Freezing change) {
         Layout old = change.old();
         // All that needs no count of the items is done while the connector still runs.
-        Definition after = row.keepDefinition(change.next());
+        Definition after = row.definition(change.next());
         after.plan().parts().forEach(TrialInstall::requireInstallable);
         var comparison = new Comparison(row.oldDefinition(change, after), after);
         // Once it is being filled, the connector would stand still for as long as a new shard has no leader.
         capacity.requireShards(change.next());
+        row.keepGroundwork(change.next(), after, row.level() < Levels.TYPED ? Map.of() : orders.sendAhead(after));
         beginSaving(change);
         List<Found> stocks = standstill.reach(old, "");
         var inheritance = new Inheritance(stocks, old, comparison);
@@ -105,7 +107,7 @@ record Replacement(
             }
             return salvage.callOff(change, e, null);
         }
-        orders.install(change.next(), after, Portion.STOCK, change.old(), consignments);
+        orders.install(change.next(), after, row.tickets(change.next()), Portion.STOCK, change.old(), consignments);
         List<Orders.Held> parts = orders.give(change.next(), Orders.LOOK);
         if (parts.stream().anyMatch(Orders.Held::isMissing)) {
             throw Waiting.unavailable("a shard has lost its new part");

@@ -23,12 +23,15 @@ final class RolloutRow {
     /** @param stamp the version of the catalog that wrote it */
     private record Known(Deployment row, long stamp) {}
 
+    /** What is got ready for a new layout before the ports pause. The tickets are as in {@link PartOrders#sendAhead}. */
+    private record Groundwork(long layout, Definition definition, Map<Integer, Long> tickets) {}
+
     private final String name;
     private final CatalogWriter writer;
     private volatile Known known;
 
-    /** By layout. Reading a wide one takes as long as a tenth of a second, for which its ports would wait. */
-    private Map<Long, Definition> kept = Map.of();
+    /** Null unless this rollout has begun a change that has yet to end. */
+    private @Nullable Groundwork groundwork;
 
     RolloutRow(String name, CatalogWriter writer) {
         this.name = name;
@@ -75,7 +78,7 @@ final class RolloutRow {
     /** Returns false, and writes nothing, if another has written since it was read. */
     boolean write(Deployment next, @Nullable Definition redefined) {
         if (redefined != null || !(next.state() instanceof Changing)) {
-            kept = Map.of();
+            groundwork = null;
         }
         var stamp = new AtomicLong();
         writer.update(edit -> {
@@ -121,15 +124,17 @@ final class RolloutRow {
     /** Null if it was lost with the catalog. */
     @Nullable
     Definition findDefinition(Layout layout) {
-        Definition definition = kept.get(layout.id());
-        return definition != null ? definition : writer.definition(layout.id());
+        return groundwork != null && groundwork.layout == layout.id()
+                ? groundwork.definition
+                : writer.definition(layout.id());
     }
 
-    /** As {@link #definition}, which need not read it again until the change has ended. */
-    Definition keepDefinition(Layout layout) {
-        Definition definition = definition(layout);
-        kept = Map.of(layout.id(), definition);
-        return definition;
+    void keepGroundwork(Layout next, Definition definition, Map<Integer, Long> tickets) {
+        groundwork = new Groundwork(next.id(), definition, tickets);
+    }
+
+    Map<Integer, Long> tickets(Layout layout) {
+        return groundwork != null && groundwork.layout == layout.id() ? groundwork.tickets : Map.of();
     }
 
     Definition definition(Layout layout) {

@@ -9,7 +9,6 @@ import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.memory.MemoryPlan;
-import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Group;
@@ -101,7 +100,7 @@ public final class CatalogWriter {
             CatalogMachine.Entry entry = edit.entry();
             Catalog next = before.merge(entry.delta());
             check.accept(before, next);
-            byte[] record = Codec.write(entry).toByteArray();
+            byte[] record = entry.recordAfter(before).toByteArray();
             ahead = next;
             lastAppend = append(record);
         }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the catalog's leader how much a part holds, and hands it out in pieces. Neither changes the part. */
 public final class Exports {
     /** Longer than the delivery of a piece may take. */
-    private static final Duration ABANDONED_AFTER = Duration.ofSeconds(20);
+    static final Duration ABANDONED_AFTER = Duration.ofSeconds(20);
 
     /** Empty if the part is not there. */
     public record Stocks(List<Stock> all) {}

@@ -42,8 +42,9 @@ public final class Orders {
     /**
      * Has a new part fetch a portion of its contents from the shards of the deployment {@code forebear}. It fires nothing before {@link #THAW}.
      *
-     * @param part null if it has its stock already
+     * @param part null if it has its stock already, or was sent ahead
      * @param heirs how many new parts are fetching at once
+     * @param ticket from {@link #SEND_AHEAD}
      */
     public record Install(
             Target target,
@@ -51,10 +52,11 @@ public final class Orders {
             Portion portion,
             long forebear,
             List<Consignment> consignments,
-            int heirs) {}
+            int heirs,
+            @Nullable Long ticket) {}
 
     /**
-     * Closes a paused part's ports, and is answered with what it then holds.
+     * Closes a paused part's ports, and is answered with what it then holds. For a successor, that is only what its ports hold.
      *
      * @param savingPorts as for {@link Admin#saveRequestsAt}; null if no successor is coming
      */
@@ -128,6 +130,9 @@ public final class Orders {
 
     public static final Method<Install, Installed> INSTALL = new Method<>("install", Install.class, Installed.class);
 
+    /** Is answered with a ticket that one {@link #INSTALL} at the same server may name soon after. It needs level 3. */
+    public static final Method<Part, Long> SEND_AHEAD = new Method<>("send-ahead", Part.class, Long.class);
+
     public static final Method<Target, Drain> PAUSE = new Method<>("pause", Target.class, Drain.class);
     public static final Method<Freeze, Exports.Stocks> FREEZE =
             new Method<>("freeze", Freeze.class, Exports.Stocks.class);
@@ -158,6 +163,7 @@ public final class Orders {
     private final Copies copies;
 
     private final LeaderCalls leaders;
+    private final AwaitedParts awaited = new AwaitedParts();
 
     public Orders(Copies copies, LeaderCalls leaders) {
         this.leaders = leaders;
@@ -167,6 +173,10 @@ public final class Orders {
     public void serve(Calls calls) {
         new Exports(copies).serve(calls);
         calls.serve(INSTALL, this::install);
+        calls.serve(SEND_AHEAD, part -> {
+            copies.requireHost(part.shard());
+            return awaited.add(part);
+        });
         calls.serve(LOOK, this::look);
         calls.serve(AWAIT_CHUNKS, this::awaitChunks);
         calls.serve(PAUSE, this::pause);
@@ -217,7 +227,7 @@ public final class Orders {
     private Drain pause(Target target) {
         long deployment = target.deployment();
         return obey(target, (admin, done) -> {
-            Drain drain = admin.report(deployment)
+            Drain drain = admin.drainage(deployment)
                     .map(part -> part.drained() ? Drain.DRAINED : part.outOfStep() ? Drain.OUT_OF_STEP : Drain.BUSY)
                     .orElse(Drain.LOST);
             admin.pause(deployment, () -> done.complete(drain));
@@ -250,7 +260,9 @@ public final class Orders {
                 admin.count(deployment, held -> done.complete(allSaved ? Optional.of(held) : Optional.empty()));
             });
         }
-        return new Exports.Stocks(stocks.get());
+        return new Exports.Stocks(stocks.get().stream()
+                .filter(stock -> savingPorts == null || stock.kind().port())
+                .toList());
     }
 
     private int awaitChunks(Copying order) {
@@ -293,7 +305,7 @@ public final class Orders {
     private Installed install(Install order) {
         copies.requireHost(order.target().shard());
         try {
-            new PartInstaller(leaders, this, order).install();
+            new PartInstaller(leaders, this, order, awaited.of(order)).install();
             return new Installed(null);
         } catch (ClusterException e) {
             return new Installed(e.getMessage());

@@ -25,11 +25,13 @@ final class PartInstaller {
     private final LeaderCalls leaders;
     private final Orders orders;
     private final Orders.Install order;
+    private final AwaitedParts.Encoded part;
     private final long attempt = Chance.random().nextLong();
     private final List<ByteString> pieces = new ArrayList<>();
     private int deliveries;
 
-    PartInstaller(LeaderCalls leaders, Orders orders, Orders.Install order) {
+    PartInstaller(LeaderCalls leaders, Orders orders, Orders.Install order, AwaitedParts.Encoded part) {
+        this.part = part;
         this.leaders = leaders;
         this.orders = orders;
         this.order = order;
@@ -77,10 +79,11 @@ final class PartInstaller {
                 order.target().deployment(),
                 attempt,
                 deliveries,
-                deliveries == 0 ? order.part() : null,
+                deliveries == 0 ? part.part() : null,
                 order.portion(),
                 List.copyOf(pieces),
-                last);
+                last,
+                deliveries == 0 ? part.json() : ByteString.EMPTY);
         pieces.clear();
         deliveries++;
         Delivery.Receipt receipt = orders.obey(order.target(), (admin, done) -> {
