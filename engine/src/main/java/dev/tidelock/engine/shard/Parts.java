@@ -553,7 +553,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public Optional<Drainage> drainage(long deployment) {
-        return Optional.ofNullable(parts.get(deployment)).map(part -> new Drainage(part.isDrained(), part.isOutOfStep()));
+        return Optional.ofNullable(parts.get(deployment))
+                .map(part -> new Drainage(part.isDrained(), part.isOutOfStep()));
     }
 
     @Override

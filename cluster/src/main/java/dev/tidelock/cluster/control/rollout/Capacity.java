@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.control.rollout;
 
-import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.carry.Consignments;
 import dev.tidelock.cluster.control.term.CatalogWriter;

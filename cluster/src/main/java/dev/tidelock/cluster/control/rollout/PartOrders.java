@@ -112,7 +112,9 @@ record PartOrders(String name, LongSupplier stamp, Calls calls, LeaderCalls lead
     Map<Integer, Long> sendAhead(Definition definition) {
         List<Part> parts = definition.plan().parts();
         List<Long> tickets = calls.all(parts, part -> call(part.shard(), Orders.SEND_AHEAD, part));
-        return IntStream.range(0, parts.size()).boxed().collect(Collectors.toMap(i -> parts.get(i).shard(), tickets::get));
+        return IntStream.range(0, parts.size())
+                .boxed()
+                .collect(Collectors.toMap(i -> parts.get(i).shard(), tickets::get));
     }
 
     /** Installs the parts of the definition, each with that portion of what it inherits from {@code source}. */
