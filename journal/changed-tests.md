@@ -547,6 +547,7 @@ No second model had read these when they were made.
 |---|---|
 | `Healing` | After a bad disk, a shard may [wait for a removed server](bugs/dead-leaver-blocks-shard.md), which is a known issue. In that case alone the operator now runs `recover`, as `status` says. All ledgers still hold, so nothing may be lost. |
 | `Healing` | It starts the servers that `adopt` asks for, and makes no other call while the catalog has no leader. Its patience is the same. |
+| `FamilyAudit.afterRestore` | A new division is rightly refused while a partition that would go keeps takes of the backup's readers. On that refusal alone, the operator does as it says, and the deploy must then work. |
 | `Audit.deployIfStopped` | It no longer believes a `status` that says that it is unconfirmed. |
 | `SteadyClient` | A seek names the generation that it replaces, as the libraries do. Without that, a late try ends the session, which is a [proven limit](../docs/limits.md#proven-limits). |
 

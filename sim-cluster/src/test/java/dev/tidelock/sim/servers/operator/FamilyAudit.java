@@ -45,7 +45,7 @@ final class FamilyAudit {
             family.clients.forEach(RoutingClient::abandon);
             world.sleep(5_000 * MILLISECOND);
             family.undeploy(Division.WHOLE, true, false);
-            divideAnew();
+            divideAnew(allowed(family.anyDivision()));
             return List.of();
         }
         Partitioned found = family.look();
@@ -70,7 +70,7 @@ final class FamilyAudit {
         Ledger.requireCounted(missing, family.drops, Family.NAME + " lacks " + missing + " items");
         family.dropLetters();
         family.clients.forEach(RoutingClient::sayDone);
-        divideAnew();
+        divideAnew(allowed(family.anyDivision()));
         raceToDivide();
         verdicts.add(() -> {
             family.check();
@@ -91,7 +91,15 @@ final class FamilyAudit {
         family.dropLetters();
         // The backup has takes of the original's readers, which are gone. An undeploy keeps them for a later deploy.
         family.undeploy(Division.WHOLE, false, false).require("undeploy");
-        divideAnew();
+        Division division = allowed(family.anyDivision());
+        var answer = family.deploy(division, Shape.FREE, true);
+        if (answer.isRefused() && answer.toString().contains("--forget --force")) {
+            world.note("restored takes keep a partition", answer);
+            family.undeploy(Division.WHOLE, true, true).require("undeploy");
+        } else {
+            answer.require("deploy");
+        }
+        divideAnew(division);
     }
 
     /** Whatever a storm has left half done, the same command finishes. */
@@ -156,8 +164,7 @@ final class FamilyAudit {
     }
 
     /** An empty connector must take any division, and then pass an item. */
-    private void divideAnew() {
-        Division division = allowed(family.anyDivision());
+    private void divideAnew(Division division) {
         family.deploy(division, Shape.FREE, true).require("deploy");
         var writer = new RoutingClient(stage, family);
         long item =
