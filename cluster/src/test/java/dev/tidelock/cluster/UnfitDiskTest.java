@@ -37,11 +37,12 @@ class UnfitDiskTest {
                 .anyMatch(each -> each.id().equals(server) && each.state().equals("away"));
     }
 
-    @Test
-    void aMovedCopyThatCannotBeDeletedIsTriedAgainAndIsNoBug() {
+    @ParameterizedTest
+    @ValueSource(strings = {"rename", "remove"})
+    void aMovedCopyThatCannotBeDeletedIsTriedAgainAndIsNoBug(String failingCall) {
         var failures = new AtomicInteger();
         try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1", "c2")) {
-            cluster.disks.put("c1", InterceptedDisk.before("remove", "shard-0]", () -> {
+            cluster.disks.put("c1", InterceptedDisk.before(failingCall, ".deleted]", () -> {
                 if (failures.incrementAndGet() < 3) {
                     throw new IOException("the folder is in use");
                 }
@@ -53,8 +54,10 @@ class UnfitDiskTest {
 
             cluster.admin().drain(new Membership.Drain("c1", false));
 
-            TestCluster.await(() -> Files.exists(cluster.folder("c1").resolve(Backups.CATALOG)), there -> !there);
-            assertThat(failures).hasValue(3);
+            Path copy = cluster.folder("c1").resolve(Backups.CATALOG);
+            TestCluster.await(
+                    () -> Files.exists(copy) || Files.exists(copy.resolveSibling(".deleted")), there -> !there);
+            assertThat(failures).hasValueGreaterThanOrEqualTo(3);
             assertThat(Bugs.count()).isEqualTo(bugs);
         }
     }

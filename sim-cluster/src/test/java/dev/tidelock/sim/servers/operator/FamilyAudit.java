@@ -45,7 +45,7 @@ final class FamilyAudit {
             family.clients.forEach(RoutingClient::abandon);
             world.sleep(5_000 * MILLISECOND);
             family.undeploy(Division.WHOLE, true, false);
-            divideAnew(allowed(family.anyDivision()));
+            divideWithoutReaders();
             return List.of();
         }
         Partitioned found = family.look();
@@ -91,10 +91,15 @@ final class FamilyAudit {
         family.dropLetters();
         // The backup has takes of the original's readers, which are gone. An undeploy keeps them for a later deploy.
         family.undeploy(Division.WHOLE, false, false).require("undeploy");
+        divideWithoutReaders();
+    }
+
+    /** A partition that would go may keep takes of readers that are gone, and the refusal then says how to give those up. */
+    private void divideWithoutReaders() {
         Division division = allowed(family.anyDivision());
         var answer = family.deploy(division, Shape.FREE, true);
         if (answer.isRefused() && answer.toString().contains("--forget --force")) {
-            world.note("restored takes keep a partition", answer);
+            world.note("takes of lost readers keep a partition", answer);
             family.undeploy(Division.WHOLE, true, true).require("undeploy");
         } else {
             answer.require("deploy");
