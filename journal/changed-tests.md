@@ -546,7 +546,7 @@ No second model had read these when they were made.
 | Test | Change |
 |---|---|
 | `Healing` | After a bad disk, a shard may [wait for a removed server](bugs/dead-leaver-blocks-shard.md), which is a known issue. In that case alone the operator now runs `recover`, as `status` says. All ledgers still hold, so nothing may be lost. |
-| `Healing` | It starts the servers that `adopt` asks for, and makes no other call while the catalog has no leader. Its patience is the same. |
+| `Healing` | It starts the servers that `adopt` or `remove` asks for, and makes no other call while the catalog has no leader. Its patience is the same. |
 | `UnfitDiskTest.aMovedCopyThatCannotBeDeletedIsTriedAgainAndIsNoBug` | A copy is now renamed and then removed, so the test fails each of the two in turn, and waits until both folders are gone. All copies pass through the one name, so it wants at least three calls, where it wanted exactly three. |
 | `FamilyAudit`, after a restore or a loss | A new division is rightly refused while a partition that would go keeps takes of readers that are gone. On that refusal alone, the operator does as it says, and the deploy must then work. |
 | `Audit.deployIfStopped` | It no longer believes a `status` that says that it is unconfirmed. |

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.servers.operator;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Inspect;
@@ -128,13 +129,13 @@ enum Command implements Kind {
         }
     }
 
-    static void remove(Stage stage, String server) {
-        if (stage.desk
-                .ask("remove " + server, admin -> admin.remove(new Membership.Remove(server)))
-                .reply()
-                .isPresent()) {
+    @CanIgnoreReturnValue
+    static Answer<?> remove(Stage stage, String server) {
+        Answer<?> answer = stage.desk.ask("remove " + server, admin -> admin.remove(new Membership.Remove(server)));
+        if (answer.reply().isPresent()) {
             stage.cluster.named(server).ifPresent(stage.cluster::retire);
         }
+        return answer;
     }
 
     private static void revoke(Stage stage) {

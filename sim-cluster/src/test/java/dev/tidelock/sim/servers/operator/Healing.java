@@ -129,7 +129,9 @@ final class Healing {
                 status.unavailable() > 0 ? List.<Status.ServerStatus>of() : status.servers()) {
             String id = server.id();
             if (stage.cluster.named(id).isEmpty()) {
-                Command.remove(stage, id);
+                if (Command.remove(stage, id).toString().contains("add a server first")) {
+                    var _ = stage.cluster.add();
+                }
             } else if (server.state().equals("draining")) {
                 stage.desk.ask("drain --undo " + id, admin -> admin.drain(new Membership.Drain(id, true)));
             } else if (server.state().equals("demoted")) {
