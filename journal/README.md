@@ -15,6 +15,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [A history of steps](history.md): who records a step across a cut, and how a value is stored once.
 - [Buffers with keys and time](keyed-buffers.md): `delay`, `join` and `jobs`.
 - [Queues by key, stamps and calls](queues-by-key.md): how many small queues share chunks, and how a caller knows its reply.
+- [Pools, bags, and puts that cannot flow](pools.md): what "the oldest that fits" means, and who is tried again when.
 - [Blaming the item at fault](blaming-the-item-at-fault.md): why nothing is guessed when an expression fails, and how `dead add` names one item.
 - [The prices of functions](prices-of-functions.md): how every CEL function is held to its charge, and numbers to one order.
 - [Numbers that a double would round](long-numbers.md): how expressions keep every digit.

@@ -77,6 +77,7 @@ The top package, `dev.tidelock.engine`, is the API. Below it, imports point down
 | `history` | [Records a part's steps](history.md), and searches them. |
 | `deploy` | Counts, packs and receives stocks. |
 | `negotiate` | [Phase 1](../docs/architecture.md#a-step-across-a-cut): the tree, offers, loans and planning. Only progress rests on it. |
+| `sleep` | [Keeps items that cannot flow out of searches](../docs/internals/pools.md#sleep). |
 | `commit` | Phase 2: coordinator, participant and relay. It knows of phase 1 only the three methods of `Topology`, and trusts none. |
 | `fold` | [Ends that stand for many ports](folds.md#the-rules-as-built). |
 | `keyed` | [Delays, joins and jobs](keyed-buffers.md#the-rules-as-built). |

@@ -59,7 +59,7 @@ final class Operand {
         }
         effort.read(item);
         try {
-            Object content = path.isEmpty() ? Items.tree(item).root() : Items.field(item, path.getFirst());
+            Object content = path.isEmpty() ? Items.tree(item).root() : Items.oneOfSeveralFields(item, path.getFirst());
             for (int depth = 1; depth < path.size(); depth++) {
                 content = content instanceof Map<?, ?> map ? map.get(path.get(depth)) : null;
             }

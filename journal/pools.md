@@ -1,0 +1,50 @@
+# Pools, bags, and puts that cannot flow
+
+The [rules as built](../docs/internals/pools.md) are in the manual. This page has the reasons.
+
+## The problem
+
+A request should book a berth, a crane and a truck that fit it, or none. Four ways to write that with 0.5.0 were tried, and none was usable.
+
+| Way | Result |
+|---|---|
+| A guard over fifos | It sees only their heads. |
+| Resources wait as puts | Right, but one request that no truck fits made the others take 0.5 s, and twenty made half outlast 5 s. |
+| A `join` by class | Equal classes only, and nothing can be withdrawn. |
+| A list in a cell | 67 ms with 500 trucks, and past the limit of iterations with 6,000. |
+
+The second has two causes. A failed guard blamed all its inputs, so an unfit request tried every berth with every crane with every truck. And a port was parked or searched as a whole, so each step did that again.
+
+## What a pool is
+
+| Option | Verdict |
+|---|---|
+| One primitive with four ends | Half of it parts regions and half does not. Every analysis asks `isBuffer`, and would need a third case. Not built. |
+| A buffer, and a new synchronous primitive behind it | Each analysis has a default for unknown channels, which passes inputs on. That is wrong here, and silently. Not built. |
+| **A buffer, and a rule with a new guard** | Chosen. The deadlock analysis, the judge of edits and the history checker know rules already. A bag is the same buffer without the rule. |
+
+"The oldest with which the whole step can fire" needs care once there are several. A step is ruled out if the same sources could fire with an older item, rack by rack in a fixed order.
+The first draft compared steps with the same wires. It lets a young item pass an old one that a filter would send another way, so the reference uses sources. The history checker does use wires, since a history does not show which takes were missing.
+An order by declaration alone fails where one pool's item asks another that was declared earlier, and skipping pools whose requests differ can make a cycle of steps that rule each other out. So askers come first, and a pool may not ask itself.
+
+## Who is tried again, and when
+
+| Option | Verdict |
+|---|---|
+| Only a new item searches, against all old ones | The oldest request no longer goes first, and each new berth still meets every unfit request. Not built. |
+| Sleep until an end that the search read has changed | The pools change 60,000 times a second, so nothing would sleep. |
+| Wake all that a new item may fit | With scarce resources, each release would try every request. |
+| **Sleep on a wish, and wake one at a time** | Chosen. |
+
+Sleepers hide from each other's proofs, so two that fit could sleep for ever. The first rule against that treated each waking as a new item. On paper it never ends: two ports wake each other in turn.
+A waking now concerns only those that went to sleep later, and wakes them at once.
+
+The simulator's progress oracle found one bug in 20 of the first 94 seeds: the first sleeper of a region was never woken, by an off-by-one in the searches' numbers.
+The new connectors also showed an older mistake in the history checker. It took an item that left a mailbox or bag for the last copy of one that a fifo still held, and so called true histories false.
+
+## What is left
+
+- All of a rack's items are in the heap. Paging them would put a disk read inside a search.
+- Only numbers are indexed as a range. With dates as text, a search goes through the items of the request's key.
+- Patience is off in a region with a rack, so small requests can keep passing a large one. Reserving for it would contradict "the oldest that fits".
+- Nothing sleeps in a cut region, whose items depend on loans and offers.
