@@ -61,7 +61,9 @@ def case() -> Verdict:
         def await_bookings() -> None:
             before = output.read_text().count("\n")
             moves = until(lambda: output.read_text().count("\n") > before + 100 or client.poll() is not None, 90)
-            require(moves and client.poll() is None, f"bookings stop: {finish(client).text if moves else ''}")
+            require(moves, "bookings stop")
+            if client.poll() is not None:
+                require(False, f"the client has ended: {finish(client).text}")
 
         for fault in "kill", "pause", "all", "kill":
             await_bookings()

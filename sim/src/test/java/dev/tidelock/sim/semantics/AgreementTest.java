@@ -258,8 +258,8 @@ class AgreementTest {
         Effect effect = world.effect(step, ends);
         assertThat(used(step).cardinality()).isEqualTo(step.uses());
         for (int end = 0; end < ends.size(); end++) {
-            if (step.pick(end) instanceof Rack.Held held
-                    && held.number > world.entries(ends.get(end)).firstKey()) {
+            Rack.Held held = step.pick(end);
+            if (held != null && held.number > world.entries(ends.get(end)).firstKey()) {
                 cases.count("an older item stays");
             }
         }

@@ -126,7 +126,7 @@ record World(Deployment deployment, State state, List<Request> pending) {
                 .boxed()
                 .sorted(Comparator.comparing(
                         use -> ends.get(step.end(use)),
-                        Comparator.comparing((End end) -> end.kind().sink()).thenComparing(World::input)))
+                        Comparator.comparing((End end) -> end.kind().sink()).thenComparingInt(World::input)))
                 .toList()) {
             End end = ends.get(step.end(use));
             Value value = step.value(use);
@@ -138,7 +138,8 @@ record World(Deployment deployment, State state, List<Request> pending) {
                 next = next.withCell(cell.channel(), cell.index(), value);
             } else if (end.kind().port()) {
                 served.put(requests(end.name()).get(step.choice(use)), Objects.requireNonNull(value));
-            } else if (model(end) instanceof KeyedModel rack) {
+            } else if (model(end) != null) {
+                KeyedModel rack = Objects.requireNonNull(model(end));
                 int channel = deployment.buffer(end.name());
                 next = next.changed(
                         channel,
