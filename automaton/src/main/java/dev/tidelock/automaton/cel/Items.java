@@ -42,7 +42,7 @@ public final class Items {
 
     private static final int MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_KEPT_CHARACTERS = 64;
-private static final int MOST_RESCANNED_BYTES = 256;
+    private static final int MOST_RESCANNED_BYTES = 256;
 
     /** So many always fit a {@code long}. */
     private static final int SAFE_DIGITS = 18;
@@ -150,11 +150,11 @@ private static final int MOST_RESCANNED_BYTES = 256;
     }
 
     /** As {@link #field}, for a reader of several. A small item is scanned for each, which costs less than its tree. */
-static @Nullable Object oneOfSeveralFields(Value item, String name) throws IOException {
-return item.size() <= MOST_RESCANNED_BYTES ? scan(item, name) : field(item, name);
-}
+    static @Nullable Object oneOfSeveralFields(Value item, String name) throws IOException {
+        return item.size() <= MOST_RESCANNED_BYTES ? scan(item, name) : field(item, name);
+    }
 
-/** Whether two items are the same JSON value or the same bytes. */
+    /** Whether two items are the same JSON value or the same bytes. */
     public static boolean same(Value left, Value right, Effort effort) {
         effort.enter();
         try {
