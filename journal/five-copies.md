@@ -50,3 +50,7 @@ Only the last was built. The others were judged by reasoning.
 | Three to four, and back, with two terms, and any server restarting | 2,462,207; 2,089,977 |
 
 The conversions were run with the rule as it was before seed 2150, which allows more. Five with two restarts of any server did not finish in 6 GB, and had no error in 26 million states. Five servers that all campaign and restart are out of reach.
+
+## On separate machines
+
+**Question.** Do five copies ride out two destroyed machines, and a power cut from which one never returns, with nothing lost? Only separate machines lose their unsynced writes and vanish without closing a connection. Six are the fewest that leave a choice of five.
