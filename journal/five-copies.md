@@ -54,3 +54,12 @@ The conversions were run with the rule as it was before seed 2150, which allows 
 ## On separate machines
 
 **Question.** Do five copies ride out two destroyed machines, and a power cut from which one never returns, with nothing lost? Only separate machines lose their unsynced writes and vanish without closing a connection. Six are the fewest that leave a choice of five.
+
+At 7eea480e, six two-core machines at three sites (4, 10 and 12 ms) ran `quarter` at 3,000 for 80 s, with `manifest` in two partitions and a history. `bench` recorded every request, and `verify` judged the record.
+
+| Fault, with no operator | Longest wait | Violations |
+|---|--:|--:|
+| All six lose power and their witness files, and one is destroyed. The others are started 4 s later. | 19.7 s | 0 |
+| Later, two of the remaining five are destroyed within half a second. | 2.0 s | 0 |
+
+After the power cut the first puts completed about 8 s after the start, and the backlog was cleared 10 s later.

@@ -1,7 +1,6 @@
 package dev.tidelock.model;
 
 import com.google.protobuf.ByteString;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Recognises the items that a {@code jobs} gives to workers. */
@@ -12,15 +11,4 @@ public final class JobItems {
     private static final int MOST_HEAD_BYTES = 80;
 
     private JobItems() {}
-
-    /** The lease of an item that is a job for a worker, and otherwise 0. */
-    public static long leaseMillisOf(Value item) {
-        ByteString bytes = item.bytes();
-        if (!bytes.startsWith(JOB_START)) {
-            return 0;
-        }
-        ByteString head = bytes.substring(JOB_START.size(), Math.min(bytes.size(), MOST_HEAD_BYTES));
-        Matcher ticket = WITH_LEASE.matcher(head.toStringUtf8());
-        return ticket.lookingAt() ? Long.parseLong(ticket.group(1)) : 0;
-    }
 }

@@ -134,11 +134,6 @@ public final class BufferEnd extends OwnEnd {
         changed();
     }
 
-    /** Null unless the buffer is whole. */
-    public @Nullable BufferEnd otherEnd() {
-        return twin;
-    }
-
     /** Whether it is half of a buffer that is split between two shards. */
     public boolean isSplit() {
         return half != null;
