@@ -14,6 +14,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Logs and subscribers](logs.md): each item once, and a cursor for each name.
 - [A history of steps](history.md): who records a step across a cut, and how a value is stored once.
 - [Buffers with keys and time](keyed-buffers.md): `delay`, `join` and `jobs`.
+- [Cancelling](cancelling.md): how a cancel finds its place among items that lie on disk or in rounds.
 - [Queues by key, stamps and calls](queues-by-key.md): how many small queues share chunks, and how a caller knows its reply.
 - [Pools, bags, and puts that cannot flow](pools.md): what "the oldest that fits" means, and who is tried again when.
 - [Blaming the item at fault](blaming-the-item-at-fault.md): why nothing is guessed when an expression fails, and how `dead add` names one item.

@@ -1,7 +1,8 @@
 """Each client's worker, all at once, on buffers with a lease of 2 s and three tries.
 
-The programs print a line when a handler starts, and the error if the worker fails. At the end of their input they close
-the connection. A job tells its handler what to do: wait for the file `awaits`, or in attempt 3 for `lastAwaits`; keep
+The programs print a line when a handler starts or finds its job cancelled, and the error if the worker fails. At the
+end of their input they close the connection.
+A job tells its handler what to do: wait for the file `awaits`, or in attempt 3 for `lastAwaits`; keep
 the language's one thread or lock for `hogsMs`; end the process if it `kills`; throw in its first `failures` attempts,
 with `retryMs` if it has that; and return a string of so many `letters`, or the JSON `text`, or else the attempt.
 """
@@ -271,6 +272,21 @@ class Workers(unittest.TestCase):
             queue.put({})
 
             self.assertEqual(queue.take("out", "value"), [1])
+
+    def test_a_handler_learns_that_its_job_is_cancelled(self) -> None:
+        shared_cluster().deploy_lanes(len(WORKERS), "cancelling")
+        with ExitStack() as ending:
+            queues = [Queue(language, "cancelling", lane, ending) for lane, language in enumerate(WORKERS, 1)]
+            for queue in queues:
+                queue.put({"id": 1, "awaits": str(queue.gate)}, {"id": 1}, {"id": 2})
+            for queue, worker in [(queue, queue.start(1, starts=1)) for queue in queues]:
+                with queue.cluster.writer(queue.port("cancel")) as writer:
+                    writer.put(1.0)
+
+                self.assertEqual(queue.take("cancelled", "items"), [[{"id": 1, "awaits": str(queue.gate)}, {"id": 1}]])
+                self.assertEqual(queue.take("out", "job"), [{"id": 2}])
+                _close(worker)
+                self.assertEqual(_rest_of_output(worker), "cancelled\nstarted\n")
 
     def test_fails_once_its_connector_is_undeployed(self) -> None:
         _deploy("brief", len(WORKERS))

@@ -33,8 +33,11 @@ public final class RunWorker {
         System.out.println("started");
         JsonNode orders = JSON.readTree(job.value().text());
         String awaited = job.attempt() == 3 && orders.has("lastAwaits") ? "lastAwaits" : "awaits";
-        while (!Files.exists(Path.of(orders.path(awaited).asText("/")))) {
+        while (!Files.exists(Path.of(orders.path(awaited).asText("/"))) && !job.isCancelled()) {
             Thread.sleep(10);
+        }
+        if (job.isCancelled()) {
+            System.out.println("cancelled");
         }
         long endNanos = System.nanoTime() + orders.path("hogsMs").asLong() * 1_000_000;
         while (System.nanoTime() < endNanos) {

@@ -15,10 +15,11 @@ interface Orders {
   text?: string;
 }
 
-async function handle({ attempt, value }: Job<Orders>): Promise<unknown> {
+async function handle({ attempt, value, signal }: Job<Orders>): Promise<unknown> {
   console.log("started");
   const awaited = (attempt === 3 ? value.lastAwaits : undefined) ?? value.awaits ?? "/";
-  while (!existsSync(awaited)) await sleep(10);
+  while (!(existsSync(awaited) || signal.aborted)) await sleep(10);
+  if (signal.aborted) console.log("cancelled");
   if (value.hogsMs) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, value.hogsMs);
   if (value.kills) process.kill(process.pid, "SIGKILL");
   if (attempt <= (value.failures ?? 0)) {

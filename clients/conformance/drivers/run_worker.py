@@ -19,6 +19,8 @@ def begin(job: tidelock.Job) -> str:
 
 
 def end(job: tidelock.Job) -> object:
+    if job.cancelled:
+        os.write(1, b"cancelled\n")
     if "hogsMs" in job.value:
         ctypes.PyDLL(None).usleep(job.value["hogsMs"] * 1000)  # It keeps the interpreter's lock.
     if "kills" in job.value:
@@ -34,14 +36,14 @@ def end(job: tidelock.Job) -> object:
 
 def handle(job: tidelock.Job) -> object:
     awaited = begin(job)
-    while not os.path.exists(awaited):
+    while not (os.path.exists(awaited) or job.cancelled):
         time.sleep(0.01)
     return end(job)
 
 
 async def handle_on_loop(job: tidelock.Job) -> object:
     awaited = begin(job)
-    while not os.path.exists(awaited):
+    while not (os.path.exists(awaited) or job.cancelled):
         await asyncio.sleep(0.01)
     return end(job)
 

@@ -20,6 +20,7 @@ export type News =
   | { kind: "ended"; worker: number; failure?: { code: Code; message: string } }
   /** Without an item, it only asks whether the program's loop turns. */
   | { kind: "question"; worker: number; question: number; item: string | undefined }
+  | { kind: "cancelled"; worker: number; ticket: string }
   | { kind: "warning"; message: string; name: string };
 
 /** Serves until the port is closed. */
@@ -38,7 +39,12 @@ export function keep(program: MessagePort, settings: ClusterSettings): void {
 
   async function run({ worker, work, result, concurrency }: Order & { kind: "start" }): Promise<void> {
     const handlers: Handlers = {
-      attempt: async (lease) => Payload.json(await ask(worker, lease.job.item.text())),
+      attempt: async (lease) => {
+        const report = ask(worker, lease.job.item.text());
+        if (lease.job.signal.aborted) handlers.tellCancelled(lease);
+        return Payload.json(await report);
+      },
+      tellCancelled: (lease) => tell({ kind: "cancelled", worker, ticket: lease.job.ticket }),
       hear: () => ask(worker),
     };
     try {

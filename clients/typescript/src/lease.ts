@@ -22,6 +22,8 @@ export interface Job<Value = unknown> {
   readonly value: Value;
   /** All that `work` gave, exactly. */
   readonly item: Payload;
+  /** Aborts when a renewal finds that the job has been cancelled. Its result then counts for nothing. */
+  readonly signal: AbortSignal;
 }
 
 /** A handler throws this to fail an attempt and postpone the next, and with it the job's key. */
@@ -43,6 +45,7 @@ export class Lease {
   private constructor(
     readonly job: Job,
     readonly renewalMs: number,
+    readonly cancelling: AbortController,
   ) {}
 
   /** Undefined if the item is no job. */
@@ -52,7 +55,8 @@ export class Lease {
       const leaseMs = TICKET.exec(ticket)?.[1];
       if (leaseMs === undefined || job === undefined) return undefined;
       const renewalMs = Math.min(MAX_TIMER_MS, Number(leaseMs) / RENEWALS_PER_LEASE);
-      return new Lease({ ticket, attempt, value: job, item }, renewalMs);
+      const cancelling = new AbortController();
+      return new Lease({ ticket, attempt, value: job, item, signal: cancelling.signal }, renewalMs, cancelling);
     } catch {
       return undefined;
     }

@@ -10,6 +10,8 @@ import type { Payload } from "./values.js";
 
 const CLOSE_MS = 5_000;
 const PAUSE_MS = 25;
+/** Why the renewal of a cancelled job is refused. */
+const CANCELLED = "cancelled";
 
 /** Those of one worker. They run elsewhere. */
 export interface Handlers {
@@ -17,6 +19,8 @@ export interface Handlers {
   attempt(lease: Lease): Promise<Payload>;
   /** Resolves once they have shown that they could begin one. */
   hear(): Promise<unknown>;
+  /** Lets the lease's handler know, if that runs. */
+  tellCancelled(lease: Lease): void;
 }
 
 /** Its other partitions still answer what they have. */
@@ -175,9 +179,9 @@ export class Taking {
   async #handle(lease: Lease): Promise<Payload | undefined> {
     let renewing = false;
     const timer = setInterval(async () => {
-      if (renewing) return;
+      if (renewing || lease.job.signal.aborted) return;
       renewing = true;
-      await this.#put(lease.renewal()).catch((error) => this.#fail(error));
+      await this.#extend(lease, lease.renewal()).catch((error) => this.#fail(error));
       renewing = false;
     }, lease.renewalMs);
     try {
@@ -201,7 +205,7 @@ export class Taking {
     await Promise.all(this.#running);
     await this.#handlers.hear();
     if (this.#closing.signal.aborted) return undefined;
-    await this.#put(lease.confirmation());
+    await this.#extend(lease, lease.confirmation());
     return this.#attempt(lease);
   }
 
@@ -212,6 +216,12 @@ export class Taking {
     this.#running.delete(report);
     this.#busyAt = performance.now();
     return report;
+  }
+
+  async #extend(lease: Lease, extension: Payload): Promise<void> {
+    if ((await this.#put(extension)) !== CANCELLED) return;
+    lease.cancelling.abort();
+    this.#handlers.tellCancelled(lease);
   }
 
   async #report(lease: Lease, report: Payload): Promise<void> {

@@ -60,6 +60,8 @@ interface Member {
  */
 export class Workers {
   readonly #members = new Map<number, Member>();
+  /** By their tickets. */
+  readonly #running = new Map<string, Lease>();
   #keeper: MessagePort | undefined;
   #started = 0;
   #closed = false;
@@ -106,10 +108,14 @@ export class Workers {
       member?.onStart();
     } else if (news.kind === "ended") {
       this.#end(news.worker, news.failure && new TidelockError(news.failure.code, news.failure.message));
+    } else if (news.kind === "cancelled") {
+      this.#running.get(news.ticket)?.cancelling.abort();
     } else if (member) {
       const keeper = this.#keeper;
       const lease = news.item === undefined ? undefined : Lease.of(Payload.json(news.item));
+      if (lease) this.#running.set(lease.job.ticket, lease);
       const text = lease ? (await attempt(member.handler, lease)).text() : "";
+      if (lease) this.#running.delete(lease.job.ticket);
       keeper?.postMessage({ kind: "answer", question: news.question, text } satisfies Order);
     }
   }

@@ -51,6 +51,9 @@ class Keeper:
         self._channel.send(question, number, *details)
         return answer
 
+    def tell(self, news: str, worker: int, *details: object) -> None:
+        self._channel.send(news, worker, *details)
+
     async def stand_still_with(self, program_status: Path) -> None:
         """A program that is stopped, as by SIGSTOP, must lose its jobs. Only Linux tells. A terminal stops both."""
         with suppress(OSError):
@@ -102,7 +105,11 @@ class _FarHandlers:
         self._keeper, self._worker = keeper, worker
 
     async def attempt(self, lease: Lease) -> Payload:
-        return Payload(await asyncio.wrap_future(self._keeper.ask("attempt", self._worker, lease.job.item.data)))
+        report = self._keeper.ask("attempt", self._worker, lease.job.item.data, lease.job.cancelled)
+        return Payload(await asyncio.wrap_future(report))
+
+    def tell_cancelled(self, lease: Lease) -> None:
+        self._keeper.tell("cancelled", self._worker, lease.job.ticket)
 
     async def hear(self) -> None:
         await asyncio.wrap_future(self._keeper.ask("ping", self._worker))

@@ -25,6 +25,8 @@ class Job:
     ticket: str
     attempt: int
     item: Payload
+    cancelled: bool = False
+    """Becomes true when a renewal finds that the job has been cancelled. Its result then counts for nothing."""
 
     @cached_property
     def value(self) -> Any:

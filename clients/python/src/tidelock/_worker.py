@@ -23,6 +23,8 @@ from tidelock._ticker import TICK_SECONDS
 from tidelock._values import Completed, Outcome, Payload
 
 _CLOSE_SECONDS = 5
+# Why the renewal of a cancelled job is refused.
+_CANCELLED = "cancelled"
 
 
 class Handlers(Protocol):
@@ -31,6 +33,9 @@ class Handlers(Protocol):
 
     async def hear(self) -> None:
         """Returns once they have shown that they could begin one."""
+
+    def tell_cancelled(self, lease: Lease) -> None:
+        """Lets its handler know, if that runs."""
 
 
 class _Reopening:
@@ -187,7 +192,7 @@ class WorkerTasks:
                 await self._handlers.hear()
                 if self._closing.is_set():
                     return None
-                await self._put(lease.confirmation())
+                await self._extend(lease, lease.confirmation())
                 return await self._attempt(lease)
         finally:
             self._lapsed -= 1
@@ -208,10 +213,15 @@ class WorkerTasks:
     async def _renew(self, lease: Lease) -> None:
         due = time.monotonic() + lease.renewal_seconds
         with suppress(TidelockError):  # The job's report meets the same error.
-            while True:
+            while not lease.job.cancelled:
                 await asyncio.sleep(due - time.monotonic())
                 due = time.monotonic() + lease.renewal_seconds
-                await self._put(lease.renewal())
+                await self._extend(lease, lease.renewal())
+
+    async def _extend(self, lease: Lease, extension: Payload) -> None:
+        if await self._put(extension) == _CANCELLED:
+            lease.job.cancelled = True
+            self._handlers.tell_cancelled(lease)
 
     async def _report(self, lease: Lease, report: Payload) -> None:
         try:

@@ -19,7 +19,7 @@ from typing import IO, Any, cast
 from tidelock._channel import Channel
 from tidelock._errors import Code, TidelockError
 from tidelock._keeper import Keeper
-from tidelock._lease import Lease
+from tidelock._lease import Job, Lease
 from tidelock._options import ClusterOptions
 from tidelock._threads import NETWORK
 from tidelock._values import Payload
@@ -98,6 +98,8 @@ class _KeeperLink:
         self._options = options
         self._numbers = itertools.count()
         self._loop = asyncio.get_running_loop()
+        # By their tickets.
+        self._running: dict[str, Job] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._channel, await_exit = _start_process() if _has_interpreter() else _start_thread()
         threading.Thread(target=self._listen, args=[await_exit], name="tidelock-keeper-link", daemon=True).start()
@@ -149,14 +151,23 @@ class _KeeperLink:
         elif news == "ping":
             self._channel.send("answer", number, None)
         elif news == "attempt":
-            self._spawn(self._attempt(number, self.workers[details[0]], details[1]))
+            lease = Lease(Payload(details[1]))
+            lease.job.cancelled = details[2]
+            self._running[lease.job.ticket] = lease.job
+            self._spawn(self._attempt(number, self.workers[details[0]], lease))
+        elif news == "cancelled":
+            if (job := self._running.get(details[0])) is not None:
+                job.cancelled = True
         else:
             self.workers.pop(number).end(*details)
             if not self.workers:
                 self._channel.close()
 
-    async def _attempt(self, number: int, worker: RunningWorker, item: bytes) -> None:
-        self._channel.send("answer", number, (await worker.attempt(Lease(Payload(item)))).data)
+    async def _attempt(self, number: int, worker: RunningWorker, lease: Lease) -> None:
+        try:
+            self._channel.send("answer", number, (await worker.attempt(lease)).data)
+        finally:
+            self._running.pop(lease.job.ticket, None)
 
     def _spawn(self, work: Awaitable[None]) -> None:
         task = asyncio.ensure_future(work)

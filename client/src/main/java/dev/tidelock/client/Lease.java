@@ -81,7 +81,7 @@ final class Lease {
     }
 
     boolean isRenewalDue(long nowNanos) {
-        return !renewing && nowNanos - renewedNanos >= renewalNanos;
+        return !renewing && !job.isCancelled() && nowNanos - renewedNanos >= renewalNanos;
     }
 
     Payload renewal(long nowNanos) {

@@ -33,6 +33,9 @@ public final class Worker implements AutoCloseable {
         Payload handle(Job job) throws Exception;
     }
 
+    /** Why the renewal of a cancelled job is refused. */
+    private static final String CANCELLED = "cancelled";
+
     private enum Kind {
         RESULT,
         RENEWAL,
@@ -306,6 +309,9 @@ public final class Worker implements AutoCloseable {
 
         private void settle(@Nullable String refusal) {
             unanswered--;
+            if (CANCELLED.equals(refusal) && !stopped && (kind == Kind.RENEWAL || kind == Kind.CONFIRMATION)) {
+                var unused = lease.job.cancellation().completeAsync(() -> null, Futures.POOL);
+            }
             if (kind == Kind.RENEWAL) {
                 lease.renewing = false;
             } else if (kind == Kind.CONFIRMATION) {

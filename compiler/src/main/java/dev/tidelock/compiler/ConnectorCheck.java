@@ -134,11 +134,10 @@ public final class ConnectorCheck {
             case Primitive.PriorityMerger _ -> inputs == 2 && outputs == 1;
             case Primitive.Router _ -> inputs == 1 && outputs >= 1;
             case Primitive.Rules _ -> inputs + outputs >= 1;
-            case Primitive.Join join ->
-                inputs == join.inputs() && inputs >= 1 && inputs <= ConnectorLimits.JOIN_INPUTS && outputs == 2;
-            case Primitive.Jobs _ -> inputs == 2 && outputs == 3;
-            case Primitive.Mailbox _ -> inputs == 1 && outputs == 2;
-            case Primitive.Pool _ -> inputs == 2 && outputs == 1;
+            case Primitive.Join join when join.inputs() < 1 || join.inputs() > ConnectorLimits.JOIN_INPUTS -> false;
+            case Primitive.Keyed keyed ->
+                inputs == keyed.inputNames().size()
+                        && outputs == keyed.outputNames().size();
             case Primitive.InletCheck _, Primitive.ResultCheck _ -> false;
             default -> inputs == 1 && outputs == 1;
         };
@@ -177,6 +176,7 @@ public final class ConnectorCheck {
     }
 
     private void checkKeyed(Primitive.Keyed buffer, long millis) {
+        require(!buffer.cancels() || !"".equals(buffer.key()), "only a buffer with a key can be cancelled");
         require(
                 buffer.capacity() >= 1 && buffer.capacity() <= ConnectorLimits.FIFO_PLACES,
                 "it has no place, or too many");

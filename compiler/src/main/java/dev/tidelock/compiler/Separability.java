@@ -41,6 +41,9 @@ public final class Separability {
     /** The nodes at which an item may be other than one that was put, and routed by its key. */
     private final BitSet altered;
 
+    /** The nodes at which an item may be other than a key that was put, or that was read from an item which is not {@link #altered}. */
+    private final BitSet strayKeys;
+
     private final Map<String, Routing.By> exceptions = new HashMap<>();
 
     /** The put ports whose items can reach a {@code result}, and are routed by key since they can reach something else too. */
@@ -57,6 +60,12 @@ public final class Separability {
         }
         findResultPorts();
         altered = reached(onward, connector.channels().stream().flatMap(Separability::alteredOutputs));
+        strayKeys = reached(
+                onward,
+                connector.channels().stream()
+                        .filter(channel -> !readsKey(channel))
+                        .flatMap(Separability::alteredOutputs));
+        findKeyPorts();
     }
 
     /** In words, the parts that would mean something else in partitions. */
@@ -99,6 +108,7 @@ public final class Separability {
             if (channel.primitive() instanceof Primitive.Jobs) {
                 results.add(channel.inputs().get(Primitive.Jobs.RESULT));
                 others.add(channel.inputs().get(Primitive.Jobs.IN));
+                keyInputs(channel).forEach(others::add);
             }
         }
         ports(Operation.TAKE).forEach(port -> others.add(port.node()));
@@ -114,6 +124,32 @@ public final class Separability {
         });
     }
 
+    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. */
+    private void findKeyPorts() {
+        ListMultimap<Integer, Integer> back = ArrayListMultimap.create();
+        connector.channels().stream()
+                .filter(channel -> alteredOutputs(channel).findAny().isEmpty())
+                .forEach(channel -> channel.outputs().forEach(node -> back.putAll(node, channel.inputs())));
+        BitSet toKeys = reached(back, connector.channels().stream().flatMap(Separability::keyInputs));
+        ports(Operation.PUT)
+                .filter(port -> toKeys.get(port.node()))
+                .forEach(port -> exceptions.put(port.name(), Routing.By.ITEM));
+    }
+
+    private static Stream<Integer> keyInputs(Channel channel) {
+        return channel.primitive() instanceof Primitive.Keyed keyed
+                        && keyed.takesKey(channel.inputs().size() - 1)
+                ? Stream.of(channel.inputs().getLast())
+                : Stream.empty();
+    }
+
+    private boolean readsKey(Channel channel) {
+        return channel.primitive() instanceof Primitive.Transformer(String expression)
+                && key != null
+                && key.equals(fieldRead(expression))
+                && !altered.get(channel.inputs().getFirst());
+    }
+
     private Stream<Connector.Port> ports(Operation operation) {
         return connector.ports().stream().filter(port -> port.operation() == operation);
     }
@@ -125,9 +161,9 @@ public final class Separability {
                     Primitive.Filter _,
                     Primitive.Router _,
                     Primitive.PriorityMerger _,
-                    Primitive.Bag _,
                     Primitive.Delay _ -> Stream.empty();
             case Primitive.Fifo fifo when fifo.initial().isEmpty() -> Stream.empty();
+            case Primitive.Bag _ -> channel.outputs().stream().skip(1);
             case Primitive.Rules automaton ->
                 automaton.rules().stream()
                         .flatMap(rule -> rule.outputs().stream())
@@ -148,17 +184,17 @@ public final class Separability {
                 Optional.of("each partition would have its own initial token of the fifo" + at);
             case Primitive.Rules automaton
             when !automaton.cells().isEmpty() -> Optional.of("each partition would have its own cell" + at);
-            case Primitive.Join join -> unlessKeyedAlike(join, channel.inputs());
+            case Primitive.Join join -> unlessKeyedAlike(channel, join, join.inputs());
+            case Primitive.Bag bag when bag.cancels() -> unlessKeyedAlike(channel, bag, 1);
             case Primitive.Pool pool ->
                 Optional.of("a request would meet only its own partition's items of " + pool.source());
-            case Primitive.Jobs jobs
-            when !jobs.key().isEmpty() ->
-                unlessKeyedAlike(jobs, List.of(channel.inputs().get(Primitive.Jobs.IN)));
+            case Primitive.Jobs jobs when !jobs.key().isEmpty() -> unlessKeyedAlike(channel, jobs, 1);
             default -> Optional.empty();
         };
     }
 
-    private Optional<String> unlessKeyedAlike(Primitive.Keyed buffer, List<Integer> inputs) {
+    /** @param inputs so many of its first inputs take the items */
+    private Optional<String> unlessKeyedAlike(Channel channel, Primitive.Keyed buffer, int inputs) {
         String parted = "the items of one key of " + buffer.source() + " could lie in several partitions, since ";
         if (key == null) {
             return Optional.of(parted + "without --key the writer's name picks those");
@@ -166,8 +202,9 @@ public final class Separability {
         if (!key.equals(fieldRead(buffer.key()))) {
             return Optional.of(parted + "its key is not value." + key);
         }
-        return inputs.stream()
-                .filter(altered::get)
+        return Stream.concat(
+                        channel.inputs().stream().limit(inputs).filter(altered::get),
+                        keyInputs(channel).filter(strayKeys::get))
                 .findFirst()
                 .map(node -> parted + "those at " + connector.nodes().get(node) + " need not be as they were put");
     }

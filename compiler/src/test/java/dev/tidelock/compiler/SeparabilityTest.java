@@ -74,6 +74,23 @@ class SeparabilityTest {
         assertThat(of(two, "id").objections()).singleElement().asString().contains("2s", "those at x");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            fifo<4>(cancel, k)                   | true  | false
+            transformer<"value.id">(cancel, k)   | false | false
+            transformer<"value.ship">(cancel, k) | false | true
+            """)
+    void aCancelMustReachItsKeysPartition(String way, boolean byItem, boolean strays) {
+        Separability found = of(
+                "t(a, b, out, late, cancel, gone) { " + way
+                        + " cancellablejoin<\"value.id\", \"1s\", 9>(a, b, out, late, k, gone) }",
+                "id");
+
+        assertThat(found.objections()).hasSize(strays ? 1 : 0);
+        assertThat(found.partitioning(4, 1).exceptions())
+                .isEqualTo(byItem ? Map.of("cancel", Routing.By.ITEM) : Map.of());
+    }
+
     private static Separability of(String text, @Nullable String key) {
         return new Separability(Plans.compile(text), key);
     }

@@ -16,6 +16,11 @@ public final class ConnectorLimits {
     /** Of what a join or jobs makes of several items. Each input has an equal share. */
     public static final int COMBINED_BYTES = 16 << 20;
 
+    /** A piece at {@code cancelled} has one group, job or item, and then as many more as keep it within both of these. */
+    public static final int PIECE_ITEMS = 1000;
+
+    public static final int PIECE_BYTES = 1 << 20;
+
     /** In characters. */
     public static final int CLIENT_NAME = 256;
 

@@ -1,9 +1,11 @@
 package dev.tidelock.model;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The behaviour of a channel. Inputs and outputs are numbered from 0, each on their own. */
@@ -85,11 +87,42 @@ public sealed interface Primitive {
 
         /** Whether an item may fail at one of its inputs. */
         default boolean checksItems() {
-            return !(this instanceof Delay || this instanceof Log || this instanceof Bag);
+            return !(this instanceof Delay || this instanceof Log || (this instanceof Bag && !cancels()));
+        }
+
+        /** Whether it has a last input {@code cancel}, which takes a key, and a last output {@code cancelled}, by which that key's items then leave. */
+        default boolean cancels() {
+            return false;
+        }
+
+        default boolean isCancel(int input) {
+            return cancels() && input == inputNames().size() - 1;
+        }
+
+        /** Whether an item at that input is itself a key, as at {@code cancel} and at a pool's {@code remove}. */
+        default boolean takesKey(int input) {
+            return isCancel(input) || (this instanceof Pool && input == Pool.REMOVE);
+        }
+
+        /** The number that the end would have without those two, which get -1. */
+        default int plainEnd(int end) {
+            int cancel = inputNames().size() - 1;
+            if (!cancels() || end < cancel) {
+                return end;
+            }
+            return end == cancel || end == cancel + outputNames().size() ? -1 : end - 1;
         }
 
         /** As it is written in Treo, without its nodes. */
         String source();
+    }
+
+    private static List<String> andIf(boolean cancels, List<String> ends, String last) {
+        return cancels ? Stream.concat(ends.stream(), Stream.of(last)).toList() : ends;
+    }
+
+    private static String named(boolean cancels, String plain) {
+        return cancels ? "cancellable" + plain : plain;
     }
 
     /** A fifo that gives each item no sooner than so long after it came. */
@@ -142,51 +175,86 @@ public sealed interface Primitive {
     }
 
     /** Gathers one item from each of its inputs, by key. A group that is still open after so long leaves incomplete. */
-    record Join(String key, long millis, int capacity, int inputs) implements Keyed {
+    record Join(
+            String key,
+            long millis,
+            int capacity,
+            int inputs,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cancels)
+            implements Keyed {
+        public Join(String key, long millis, int capacity, int inputs) {
+            this(key, millis, capacity, inputs, false);
+        }
+
+        @Override
+        public int level() {
+            return cancels ? 3 : 1;
+        }
+
         @Override
         public List<String> inputNames() {
-            return IntStream.rangeClosed(1, inputs)
-                    .mapToObj(number -> "in[" + number + "]")
-                    .toList();
+            return andIf(
+                    cancels,
+                    IntStream.rangeClosed(1, inputs)
+                            .mapToObj(number -> "in[" + number + "]")
+                            .toList(),
+                    "cancel");
         }
 
         @Override
         public List<String> outputNames() {
-            return List.of("out", "late");
+            return andIf(cancels, List.of("out", "late"), "cancelled");
         }
 
         @Override
         public String source() {
-            return "join<\"%s\", \"%s\", %s>".formatted(key, Times.format(millis), capacity);
+            return named(cancels, "join<\"%s\", \"%s\", %s>".formatted(key, Times.format(millis), capacity));
         }
     }
 
     /** Leases jobs to workers, one of each key at a time, until each has a result or has used up its tries. */
-    record Jobs(String key, long leaseMillis, int tries, int capacity) implements Keyed {
+    record Jobs(
+            String key,
+            long leaseMillis,
+            int tries,
+            int capacity,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cancels)
+            implements Keyed {
+        // These are plain ends.
         public static final int IN = 0;
         public static final int RESULT = 1;
         public static final int WORK = 2;
         public static final int OUT = 3;
         public static final int FAILED = 4;
 
+        public Jobs(String key, long leaseMillis, int tries, int capacity) {
+            this(key, leaseMillis, tries, capacity, false);
+        }
+
+        @Override
+        public int level() {
+            return cancels ? 3 : 1;
+        }
+
         @Override
         public List<String> inputNames() {
-            return List.of("in", "result");
+            return andIf(cancels, List.of("in", "result"), "cancel");
         }
 
         @Override
         public List<String> outputNames() {
-            return List.of("work", "out", "failed");
+            return andIf(cancels, List.of("work", "out", "failed"), "cancelled");
         }
 
         @Override
         public boolean counts(int end) {
-            return end != RESULT && end != WORK;
+            return plainEnd(end) != RESULT && plainEnd(end) != WORK;
         }
 
         @Override
         public String source() {
-            return "jobs<\"%s\", \"%s\", %s, %s>".formatted(key, Times.format(leaseMillis), tries, capacity);
+            return named(
+                    cancels, "jobs<\"%s\", \"%s\", %s, %s>".formatted(key, Times.format(leaseMillis), tries, capacity));
         }
     }
 
@@ -230,8 +298,17 @@ public sealed interface Primitive {
         }
     }
 
-    /** A fifo that gives its oldest item that can flow. */
-    record Bag(int capacity) implements Keyed {
+    /** A fifo that gives its oldest item that can flow. Only one that can be cancelled has a key. */
+    record Bag(String key, int capacity) implements Keyed {
+        public Bag(int capacity) {
+            this("", capacity);
+        }
+
+        @Override
+        public boolean cancels() {
+            return !"".equals(key);
+        }
+
         @Override
         public int level() {
             return 3;
@@ -244,17 +321,17 @@ public sealed interface Primitive {
 
         @Override
         public List<String> inputNames() {
-            return List.of("a");
+            return andIf(cancels(), List.of("a"), "cancel");
         }
 
         @Override
         public List<String> outputNames() {
-            return List.of("b");
+            return andIf(cancels(), List.of("b"), "cancelled");
         }
 
         @Override
         public String source() {
-            return "bag<%s>".formatted(capacity);
+            return cancels() ? "cancellablebag<\"%s\", %s>".formatted(key, capacity) : "bag<%s>".formatted(capacity);
         }
     }
 

@@ -32,10 +32,13 @@ final class Builtins {
             case "fifo" -> new Primitive.Fifo(places(instance), List.of());
             case "delay" -> new Primitive.Delay(millis(instance, "time", 0), places(instance));
             case "log" -> new Primitive.Log(millis(instance, "time", 0), places(instance));
-            case "join" -> join(instance, cel);
-            case "jobs" -> jobs(instance, cel);
+            case "join" -> join(instance, cel, false);
+            case "cancellablejoin" -> join(instance, cel, true);
+            case "jobs" -> jobs(instance, cel, false);
+            case "cancellablejobs" -> jobs(instance, cel, true);
             case "mailbox" ->
                 new Primitive.Mailbox(expression(instance, "to", cel), millis(instance, "time", 0), places(instance));
+            case "cancellablebag" -> new Primitive.Bag(expression(instance, "key", cel), places(instance));
             case "bag" -> new Primitive.Bag(places(instance));
             case "pool" ->
                 new Primitive.Pool(
@@ -50,6 +53,7 @@ final class Builtins {
                         || primitive instanceof Primitive.Stamp
                         || primitive instanceof Primitive.Join
                         || primitive instanceof Primitive.Log
+                        || (primitive instanceof Primitive.Keyed keyed && keyed.cancels())
                         || primitive instanceof Primitive.Pool
                         || primitive instanceof Primitive.Jobs)
                 && !instance.marked("?").isEmpty()
@@ -67,24 +71,27 @@ final class Builtins {
         return new Primitive.Router();
     }
 
-    private static Primitive join(Instance instance, CelSource cel) {
-        int inputs = instance.marked("?").size();
+    private static Primitive join(Instance instance, CelSource cel, boolean cancels) {
+        int inputs = instance.marked("?").size() - (cancels ? 1 : 0);
         if (inputs == 0) {
             throw new Fault(instance.use, "a join needs at least one input");
         }
         Budget.limit(inputs, ConnectorLimits.JOIN_INPUTS, instance.use, "inputs of a join");
         return new Primitive.Join(
-                expression(instance, "key", cel), millis(instance, "time", 0), places(instance), inputs);
+                expression(instance, "key", cel), millis(instance, "time", 0), places(instance), inputs, cancels);
     }
 
-    private static Primitive jobs(Instance instance, CelSource cel) {
+    private static Primitive jobs(Instance instance, CelSource cel, boolean cancels) {
         long tries = ((Datum.Whole) argument(instance, "tries")).value();
         if (tries < 1) {
             throw new Fault(instance.use, "a job needs at least one try, but is given " + tries);
         }
         Budget.limit(tries, ConnectorLimits.TRIES, instance.use, "tries of a job");
+        if (cancels && text(instance, "key").isEmpty()) {
+            throw new Fault(instance.use, "jobs are cancelled by their key, so it cannot be empty");
+        }
         String key = text(instance, "key").isEmpty() ? "" : expression(instance, "key", cel);
-        return new Primitive.Jobs(key, millis(instance, "lease", 1), (int) tries, places(instance));
+        return new Primitive.Jobs(key, millis(instance, "lease", 1), (int) tries, places(instance), cancels);
     }
 
     private static int places(Instance instance) {

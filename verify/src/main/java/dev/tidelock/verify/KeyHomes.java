@@ -21,12 +21,19 @@ final class KeyHomes {
     private final @Nullable KeyPath path;
     private final int count;
     private final boolean hasJobs;
+
+    /** Whether an item may be a key itself, as at a {@code cancel}. */
+    private final boolean takesKeys;
+
     private final Map<Key, Integer> homes = new HashMap<>();
 
     /** The field is null if the writer's name is the key, and the count is 0 if it is not known. */
     KeyHomes(Connector connector, @Nullable String field, int count) {
         path = field == null ? null : KeyPath.of(field);
         this.count = count;
+        takesKeys = connector.channels().stream()
+                .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
+                        && keyed.takesKey(channel.inputs().size() - 1));
         hasJobs = connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Jobs);
     }
 
@@ -35,7 +42,13 @@ final class KeyHomes {
         if (hasJobs && TICKETS.partitionOf("", item.array(), item.opaque()) != Routing.NO_KEY) {
             return;
         }
-        Object key = path == null ? put.client() : item.opaque() ? null : path.key(item.array());
+        Object whole = takesKeys && !item.opaque() ? KeyPath.WHOLE.key(item.array()) : null;
+        if (whole != null && path == null) {
+            // Its port may go by the item or by the writer.
+            return;
+        }
+        Object key =
+                whole != null ? whole : path == null ? put.client() : item.opaque() ? null : path.key(item.array());
         if (key == null) {
             report.add(
                     Violation.Kind.MISROUTED,

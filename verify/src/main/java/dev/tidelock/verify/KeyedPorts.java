@@ -26,6 +26,7 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
             if (wiring.primitive(channel) instanceof Primitive.Keyed definition
                     && !definition.servesByName()
                     && !definition.isRack()
+                    && !definition.cancels()
                     && !isBehindStamp(wiring, channel)) {
                 KeyedPorts ports = new KeyedPorts(definition, ArrayListMultimap.create(), new TreeMap<>());
                 int[] inputs = wiring.inputs(channel);

@@ -27,12 +27,10 @@ public final class InletCheck {
     public InletCheck(Primitive.InletCheck check) {
         Primitive.Keyed buffer = check.buffer();
         results = buffer instanceof Primitive.Jobs && check.input() == Primitive.Jobs.RESULT;
-        boolean isPool = buffer instanceof Primitive.Pool;
-        distinct = isPool && check.input() == Primitive.Pool.ADD;
-        keys = results || buffer.key().isEmpty()
-                ? null
-                : new Keys(isPool && !distinct ? Expressions.ITEM : buffer.key());
-        selective = buffer instanceof Primitive.Join;
+        distinct = buffer instanceof Primitive.Pool && check.input() == Primitive.Pool.ADD;
+        boolean isKey = buffer.takesKey(check.input());
+        keys = results || buffer.key().isEmpty() ? null : new Keys(isKey ? Expressions.ITEM : buffer.key());
+        selective = buffer instanceof Primitive.Join && !isKey;
         namesClients = buffer instanceof Primitive.Mailbox;
         mostBytes = ConnectorLimits.COMBINED_BYTES / buffer.inputNames().size();
         source = buffer.source();

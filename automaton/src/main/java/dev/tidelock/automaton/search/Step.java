@@ -284,6 +284,16 @@ public final class Step {
         fault = found;
     }
 
+    /** Makes it the refusal of the put at that use, and nothing else. */
+    public void refuseInstead(int use, String cause) {
+        int end = end(use);
+        int choice = choice(use);
+        Value item = value(use);
+        clear();
+        use(end, choice, item);
+        refuse(cause);
+    }
+
     void refuse(String cause) {
         refusal = cause;
     }

@@ -310,7 +310,7 @@ final class Holders {
         connect(vertex, channel, true);
         keyedBuffers.put(vertex, keyed);
         combiners.set(vertex, channel.inputs().size() > 1);
-        choosers.set(vertex, keyed instanceof Primitive.Join || keyed instanceof Primitive.Mailbox);
+        choosers.set(vertex, keyed instanceof Primitive.Join || keyed instanceof Primitive.Mailbox || keyed.cancels());
         pairers.set(vertex, keyed instanceof Primitive.Join);
         if (keyed.checksItems()) {
             judges.add(vertex);

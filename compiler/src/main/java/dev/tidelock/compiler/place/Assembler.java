@@ -178,7 +178,7 @@ final class Assembler {
                 regionsWithExpressions.set(draft.region);
                 entrance = checked;
             }
-            draft.feedsJoin |= keyed instanceof Primitive.Join;
+            draft.decidesAtBuffer |= KeyedPlaces.decidesItsInputs(keyed);
             draft.addEnd(End.Kind.PUSH, endNames.next(), entrance);
         }
         for (int output = 0; output < channel.outputs().size(); output++) {

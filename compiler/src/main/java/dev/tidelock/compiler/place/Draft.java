@@ -15,7 +15,8 @@ final class Draft {
     final List<End> ends = new ArrayList<>();
     final List<Cut> cuts = new ArrayList<>();
 
-    boolean feedsJoin;
+    /** See {@link KeyedPlaces#decidesItsInputs}. */
+    boolean decidesAtBuffer;
 
     Draft(int region, int shard) {
         this.region = region;

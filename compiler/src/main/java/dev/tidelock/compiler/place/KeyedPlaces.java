@@ -3,6 +3,7 @@ package dev.tidelock.compiler.place;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.compiler.DisjointSets;
+import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Chooses the shard of each keyed buffer, once its nodes have theirs. Such a buffer is never split. Joins that one region feeds share a shard,
+ * Chooses the shard of each keyed buffer, once its nodes have theirs. Such a buffer is never split. Those that one region feeds share a shard if they {@link #decidesItsInputs decide},
  * since each needs its own to be that region's {@linkplain Ranking root}.
  */
 final class KeyedPlaces {
@@ -29,10 +30,27 @@ final class KeyedPlaces {
         this.nodeShards = nodeShards;
         feeders = new DisjointSets(wiring.regionCount);
         List<Channel> joins = wiring.keyedBuffers().stream()
-                .filter(channel -> channel.primitive() instanceof Primitive.Join)
+                .filter(channel -> decidesItsInputs(channel.primitive()))
                 .toList();
         joins.forEach(join -> join.inputs().forEach(node -> feeders.join(wiring.region(join), wiring.region(node))));
         joins.forEach(join -> joinShards.merge(feeders.find(wiring.region(join)), ownChoice(join), this::safer));
+        Map<Integer, Channel> bags = new HashMap<>();
+        for (Channel bag :
+                joins.stream().filter(join -> Racks.isRack(join.primitive())).toList()) {
+            int group = feeders.find(wiring.region(bag));
+            Channel first = bags.computeIfAbsent(group, _ -> bag);
+            if (shardOf(first) != shardOf(bag)) {
+                throw new PlanException(
+                        "bags that are cancelled or filled in one step must share a shard, but placement parts those at "
+                                + first.origin() + " and " + bag.origin());
+            }
+            joinShards.put(group, shardOf(bag));
+        }
+    }
+
+    /** Only a join's own shard can tell whether it has room for an item. A cancel needs the order of the steps at all inputs. */
+    static boolean decidesItsInputs(Primitive buffer) {
+        return buffer instanceof Primitive.Join || (buffer instanceof Primitive.Keyed keyed && keyed.cancels());
     }
 
     /** A port that a buffer serves by name goes where the buffer does, so that its region is not cut. */
@@ -48,7 +66,7 @@ final class KeyedPlaces {
         if (Racks.isRack(keyed.primitive())) {
             return nodeShards[keyed.outputs().getFirst()];
         }
-        return keyed.primitive() instanceof Primitive.Join
+        return decidesItsInputs(keyed.primitive())
                 ? requireNonNull(joinShards.get(feeders.find(wiring.region(keyed))))
                 : ownChoice(keyed);
     }

@@ -38,12 +38,11 @@ final class Ranking {
 
     /** With the writers if they are all in one fragment, and otherwise where most of them meet, or all of very many. */
     private static Draft root(Collection<Draft> region) {
-        // Only a join's own shard can tell whether it has room for an item, and only the root decides all steps at its
-        // ends.
-        Optional<Draft> withJoin =
-                region.stream().filter(draft -> draft.feedsJoin).findAny();
-        if (withJoin.isPresent()) {
-            return withJoin.get();
+        // Only the root decides all steps at its ends.
+        Optional<Draft> withBuffer =
+                region.stream().filter(draft -> draft.decidesAtBuffer).findAny();
+        if (withBuffer.isPresent()) {
+            return withBuffer.get();
         }
         List<Draft> writers = having(End.Kind.PUT, region);
         if (writers.isEmpty()) {

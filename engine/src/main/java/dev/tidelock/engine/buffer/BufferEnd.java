@@ -216,6 +216,11 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
+    public @Nullable String refusal(Value item) {
+        return coupling == null ? null : coupling.refusal(item);
+    }
+
+    @Override
     public int comingGroupRoom(Value item) {
         return coupling != null
                         && (coupling.isCrowded()

@@ -18,6 +18,10 @@ public interface Coupling {
     /** Whether the item would join a group that is open. Any thread may ask, and then gets only a guess. */
     boolean isPartner(Value item);
 
+    /** Why an input turns down a put that would bring it this item, or null. */
+    @Nullable
+    String refusal(Value item);
+
     /** Whether an input must take no new work, since a queue behind it has met a limit of storage. */
     boolean isAtLimit();
 

@@ -211,9 +211,10 @@ public final class Ways {
         };
     }
 
-    /** A result ends work, so its way stays open. */
+    /** A result or a cancel ends work, so its way stays open. */
     private static boolean takesResults(Primitive channel) {
-        return channel instanceof Primitive.InletCheck(Primitive.Jobs _, int input) && input == Primitive.Jobs.RESULT;
+        return channel instanceof Primitive.InletCheck(Primitive.Keyed buffer, int input)
+                && (buffer.isCancel(input) || (buffer instanceof Primitive.Jobs && input == Primitive.Jobs.RESULT));
     }
 
     private static boolean mayFail(Primitive channel) {

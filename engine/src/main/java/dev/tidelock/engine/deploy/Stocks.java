@@ -112,7 +112,10 @@ public final class Stocks {
         boolean unnumbered = IntStream.range(jobs ? 1 : 0, keyed.outer.size() - 1)
                 .anyMatch(end -> keyed.definition.counts(end)
                         && keyed.outer.get(end).items().size() > 0);
-        if (unnumbered || (!jobs && keyed.queues().items() > 0) || keyed.rows().hasShelves()) {
+        if (unnumbered
+                || keyed.definition.cancels()
+                || (!jobs && keyed.queues().items() > 0)
+                || keyed.rows().hasShelves()) {
             return null;
         }
         // A job's row gets its place in the inlet as its id.

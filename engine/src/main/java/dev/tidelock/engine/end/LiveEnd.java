@@ -245,6 +245,11 @@ public abstract class LiveEnd {
         return new DeadLetter(item, cause).seal();
     }
 
+    /** Why a sink turns down a put that would bring it this item, or null. Only its own shard knows. */
+    public @Nullable String refusal(Value item) {
+        return null;
+    }
+
     /** See {@link Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
     public int groupRoom(Value item) {
         return Ends.AMPLE;

@@ -2,16 +2,63 @@ package dev.tidelock.engine.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.engine.store.TableRow;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Items become rows after their steps, in the order of the inlet. So no younger one can be found before an older one. */
-final class Bag extends Racked {
-    Bag(Table table) {
+final class Bag extends Racked implements Cancellable {
+    /** Null unless it can be cancelled. */
+    private final @Nullable Keys keys;
+
+    /** The ids of each key's rows, oldest first. */
+    private final SetMultimap<String, Long> byKey =
+            MultimapBuilder.hashKeys().linkedHashSetValues(1).build();
+
+    Bag(Primitive.Bag definition, Table table) {
         super(table);
+        keys = definition.cancels() ? new Keys(definition.key()) : null;
+    }
+
+    @Override
+    void index(long id, String key, Value item) {
+        super.index(id, key, item);
+        if (keys != null) {
+            byKey.put(key, id);
+        }
+    }
+
+    @Override
+    void discard(TableRow row) {
+        super.discard(row);
+        byKey.remove(row.key, row.id);
+    }
+
+    @Override
+    public boolean gather(String key, Piece piece) {
+        if (inlet.items.start() < table.cancels.limit(0)) {
+            return false;
+        }
+        var _ = rowsOf(key).allMatch(row -> piece.add(row, 1));
+        return true;
+    }
+
+    @Override
+    public List<Value> cancel(TableRow row, List<Value> items) {
+        discard(row);
+        return items;
+    }
+
+    private Stream<TableRow> rowsOf(String key) {
+        return byKey.get(key).stream().map(table::row);
     }
 
     @Override
@@ -22,8 +69,8 @@ final class Bag extends Racked {
     @Override
     public void absorb() {
         long next = inlet.items.start();
-        for (Value item; next < inlet.items.end() && (item = inlet.nearFront(next)) != null; next++) {
-            store(next, "", item);
+        for (Value item; next < table.cancels.limit(0) && (item = inlet.nearFront(next)) != null; next++) {
+            store(next, keys == null ? "" : keys.of(item), item);
         }
         inlet.dropBefore(next);
     }
@@ -49,6 +96,8 @@ final class Bag extends Racked {
         if (key == null) {
             list(table.store.rows().stream(), listing);
             listing.scan(inlet, inlet.items.start(), _ -> true, item -> item);
+        } else {
+            list(rowsOf(key), listing);
         }
     }
 }

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -40,13 +41,14 @@ import org.jspecify.annotations.Nullable;
  * passed has a row, whose marks are its {@link State}, its attempts and its ticket's serial. A row's items are the job and its errors,
  * but a key's third and further jobs go to its {@linkplain QueuesByKey queue} instead, with their numbers as tags, and get their rows as the
  * earlier ones finish. Before level 3, each job that waits for its key has a row without items, and stays in the inlet.
+ * A cancel must find all jobs of its key, so a buffer that can have one scans the whole inlet.
  *
  * <pre>
  *   WAITING -> OFFERED -> LEASED -> FINISHED -> LEAVING
  *      ^----------'---------'
  * </pre>
  */
-final class Jobs implements Kind {
+final class Jobs implements Cancellable {
     /** From this level of formats on, there are queues by key. */
     private static final int QUEUES_LEVEL = 3;
 
@@ -55,6 +57,9 @@ final class Jobs implements Kind {
 
     /** So many unfinished jobs of one key have rows. The next is thus read from the disk while the one before it runs. */
     private static final int ROWS_OF_A_KEY = 2;
+
+    /** If it can be cancelled, so many jobs may wait for the scan. */
+    private static final int UNSORTED_PLACES = 4096;
 
     private static final int MOST_OFFERED = 4096;
     private static final int RESULT_PLACES = 1 << 16;
@@ -156,6 +161,7 @@ final class Jobs implements Kind {
     private final DeepReader resultCache;
     private final WorkTrail trail;
     private final QueuesByKey queued;
+    private final CancelledLeases cancelled;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
@@ -163,7 +169,7 @@ final class Jobs implements Kind {
     /** The keys whose queues have jobs that should have rows, and are being read. */
     private final Set<String> refilling = new LinkedHashSet<>(0);
 
-    private final PriorityQueue<Job> ready = new PriorityQueue<>(Comparator.comparingLong(job -> job.id));
+    private final NavigableSet<Job> ready = new TreeSet<>(Comparator.comparingLong(job -> job.id));
     private final PriorityQueue<Job> postponed = new PriorityQueue<>(Comparator.comparingLong(this::retryNanos));
     private final Deque<Job> offered = new ArrayDeque<>();
 
@@ -233,7 +239,8 @@ final class Jobs implements Kind {
         queued = table.useQueuesByKey(_ -> {});
         table.store.queues().all().forEach(queue -> refilling.add(queue.key));
         table.cursor = Math.max(table.cursor, inlet.items.start());
-        List<Job> all = table.store.rows().stream().map(this::restore).toList();
+        cancelled = new CancelledLeases(table);
+        List<Job> all = rowsOfJobs().map(this::restore).toList();
         all.stream()
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
                 .sorted(Comparator.comparingLong(job -> job.time))
@@ -352,11 +359,12 @@ final class Jobs implements Kind {
         if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
         }
-        boolean done = offer();
+        boolean done = offer() && sortInlet();
         releaseInlet();
         boolean watchesLeases = mayEndLeases() && !expiryAwaitsRounds;
         long dueNanos = Math.min(
                 watchesLeases ? leaseEndNanos() : NEVER, postponed.isEmpty() ? NEVER : retryNanos(postponed.element()));
+        dueNanos = Math.min(dueNanos, cancelled.trim());
         boolean looksAgain = releaseIsPaused || !deferred.isEmpty() || (!watchesLeases && awaitsSealing());
         return done ? Math.min(dueNanos, looksAgain ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
     }
@@ -366,7 +374,73 @@ final class Jobs implements Kind {
         return table.store.rows().size()
                 - leavingBy(OUT).size()
                 - leavingBy(FAILED).size()
+                - cancelled.size()
                 - (table.cursor - inlet.items.start());
+    }
+
+    /** No step that leases or answers a job is planned once a cancel is, so those that are under way all come before it. */
+    @Override
+    public boolean gather(String key, Piece piece) {
+        if (table.cursor < table.cancels.limit(IN) || hasNewResults()) {
+            return false;
+        }
+        Line line = lines.get(key);
+        Job first = line == null ? null : line.unfinished.peek();
+        if (first != null
+                && (deferred.containsKey(first)
+                        || results.undecided() > 0
+                        || (first.state == State.OFFERED && work.undecided() > 0))) {
+            return false;
+        }
+        if (first != null && first.state == State.OFFERED) {
+            withdrawOffers();
+        }
+        boolean fits = line == null || line.unfinished.stream().allMatch(job -> piece.add(table.row(job.id), 1));
+        for (KeyQueue queue; fits && (queue = queued.of(key)) != null; ) {
+            Job next = promote(queue);
+            if (next == null) {
+                return false;
+            }
+            fits = piece.add(table.row(next.id), 1);
+        }
+        return true;
+    }
+
+    /** A step that leases or answers one job and brings another could not come before the cancel whole, nor after it. */
+    @Override
+    public boolean holdsOffCancels() {
+        return inlet.undecided() > 0
+                && Stream.of(work, results)
+                        .anyMatch(other -> other.undecided() > 0 && other.outer.region.equals(inlet.outer.region));
+    }
+
+    @Override
+    public List<Value> cancel(TableRow row, List<Value> items) {
+        Job job = requireNonNull(unfinished.get(row.id));
+        if (leased.remove(job)) {
+            cancelled.add(new JobResult.Ticket(job.id, job.serial), leaseEndNanos(job));
+        } else {
+            var _ = ready.remove(job) || postponed.remove(job);
+            table.drop(job.id);
+        }
+        Line line = job.line;
+        endFirst(line);
+        if (queued.of(line.key) != null) {
+            refilling.add(line.key);
+        }
+        if (line.unfinished.isEmpty() && line.finished.isEmpty() && line.leaving == 0) {
+            lines.remove(line.key);
+        }
+        return items;
+    }
+
+    @Override
+    public @Nullable String refusal(int input, Value item) {
+        if (input != RESULT || cancelled.size() == 0) {
+            return null;
+        }
+        JobResult result = JobResult.of(item);
+        return result.isRenewal() && cancelled.has(result.ticket()) ? "cancelled" : null;
     }
 
     /** Results that it cannot settle, and jobs that it has yet to look at. One that it has passed over waits for its key. */
@@ -397,7 +471,16 @@ final class Jobs implements Kind {
 
     @Override
     public long room(int input) {
-        return input == RESULT ? RESULT_PLACES - results.items.size() : definition.capacity() - table.store.held();
+        return input == RESULT
+                ? RESULT_PLACES - results.items.size()
+                : Math.min(definition.capacity() - table.store.heldInPlaces(), roomToSort());
+    }
+
+    /** Each job that it must sort may need a row. */
+    private long roomToSort() {
+        return !definition.cancels()
+                ? Long.MAX_VALUE
+                : table.isFull() ? 0 : UNSORTED_PLACES - (inlet.items.end() - table.cursor);
     }
 
     @Override
@@ -409,7 +492,7 @@ final class Jobs implements Kind {
 
     @Override
     public boolean isExact(int end) {
-        return end != WORK || work.items.size() > 0 || !hasCandidates();
+        return end == IN ? roomToSort() > 0 : end != WORK || work.items.size() > 0 || !hasCandidates();
     }
 
     @Override
@@ -435,7 +518,7 @@ final class Jobs implements Kind {
             Queue outlet = table.queues.get(exit);
             listing.scan(outlet, outlet.items.start(), _ -> true, output -> JsonText.withState(nameOf(exit), output));
         }
-        table.store.rows().stream()
+        rowsOfJobs()
                 .filter(row -> key == null ? stateOf(row) != State.LEAVING : row.key.equals(key))
                 .limit(listing.limit)
                 .forEach(row -> list(row, listing));
@@ -470,6 +553,7 @@ final class Jobs implements Kind {
                 "behind an earlier one of their key",
                 table.store.rows().size()
                         - unfinished.size()
+                        - cancelled.size()
                         - leavingBy(OUT).size()
                         - leavingBy(FAILED).size()
                         + table.store.queues().items()
@@ -480,6 +564,10 @@ final class Jobs implements Kind {
                 table.queues.get(OUT).items.size(),
                 "waiting at failed",
                 table.queues.get(FAILED).items.size());
+    }
+
+    private Stream<TableRow> rowsOfJobs() {
+        return table.store.rows().stream().filter(row -> !CancelledLeases.isOne(row));
     }
 
     private Job restore(TableRow row) {
@@ -523,12 +611,13 @@ final class Jobs implements Kind {
     private boolean offer() {
         boolean sliceOver = false;
         while (!sliceOver
+                && !table.cancels.isPending()
                 && mayOffer()
                 && !mustWithdraw()
                 && !awaitsQueue()
                 && offered.size() < window
                 && work.wantsMore()) {
-            Job oldest = ready.peek();
+            Job oldest = ready.isEmpty() ? null : ready.first();
             Value value = oldest == null ? cache.at(table.cursor) : valueOf(oldest);
             if (value == null) {
                 if (oldest != null && !passedOver.contains(oldest)) {
@@ -536,7 +625,7 @@ final class Jobs implements Kind {
                 }
                 break;
             }
-            Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.remove();
+            Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.removeFirst();
             if (oldest == null && mustQueue(job.line)) {
                 inlet.recall(job.id);
                 var _ = queued.add(job.line.key, job.id, value);
@@ -566,6 +655,34 @@ final class Jobs implements Kind {
         return !sliceOver;
     }
 
+    /** If it can be cancelled, moves the inlet's jobs to their keys. Returns false if it ran out of time. */
+    private boolean sortInlet() {
+        for (Value value;
+                definition.cancels()
+                        && table.cursor < table.cancels.limit(IN)
+                        && !table.pager.isBehind()
+                        && (value = cache.at(table.cursor)) != null; ) {
+            Job job = new Job(table.cursor++, lineOf(keyOf(value)));
+            inlet.recall(job.id);
+            if (mustQueue(job.line)) {
+                var _ = queued.add(job.line.key, job.id, value);
+            } else {
+                addWaiting(job, value);
+            }
+            if (table.isSliceOver()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addWaiting(Job job, Value value) {
+        if (enlist(job)) {
+            ready.add(job);
+        }
+        save(job, State.WAITING, 0, List.of(value));
+    }
+
     private JsonText workOf(Job job, long attempt, Value value) {
         String ticket = new JobResult.Ticket(job.id, job.serial).text(job.toldLeaseMillis);
         return new JsonText("{\"ticket\":\"" + ticket + "\",\"attempt\":" + attempt + ",\"job\":").item(value);
@@ -590,19 +707,24 @@ final class Jobs implements Kind {
     private boolean refill(String key) {
         for (KeyQueue queue;
                 (queue = queued.of(key)) != null && lineOf(key).unfinished.size() < ROWS_OF_A_KEY; ) {
-            List<KeyQueue.Entry> first = queued.front(queue, 1, 0);
-            if (first.isEmpty()) {
+            if (promote(queue) == null) {
                 return false;
             }
-            Job job = new Job(first.getFirst().tag(), lineOf(key));
-            if (enlist(job)) {
-                ready.add(job);
-            }
-            queued.recall(queue, 1);
-            save(job, State.WAITING, 0, List.of(first.getFirst().item()));
-            queued.drop(queue, 1);
         }
         return true;
+    }
+
+    /** Gives a row to the queue's first job. Null while that is on disk. */
+    private @Nullable Job promote(KeyQueue queue) {
+        List<KeyQueue.Entry> first = queued.front(queue, 1, 0);
+        if (first.isEmpty()) {
+            return null;
+        }
+        Job job = new Job(first.getFirst().tag(), lineOf(queue.key));
+        queued.recall(queue, 1);
+        addWaiting(job, first.getFirst().item());
+        queued.drop(queue, 1);
+        return job;
     }
 
     /** Whether a job that may be the oldest to be given is still being read from its key's queue. */
@@ -616,7 +738,8 @@ final class Jobs implements Kind {
 
     /** Short of memory, it still works off the jobs that have rows, one at a time. */
     private boolean mayOffer() {
-        boolean hasMemory = !table.isFull()
+        // The rows of one that can be cancelled are its backlog, and an offer adds none.
+        boolean hasMemory = !(definition.cancels() ? table.isOverfull() : table.isFull())
                 && !table.queues.get(OUT).isOverLimit()
                 && !table.queues.get(FAILED).isOverLimit()
                 && table.queues.get(OUT).hasRoomForResults()
@@ -624,7 +747,7 @@ final class Jobs implements Kind {
                 && (table.queues.getLast().hasRoomForResults() || hasOnlyQueuedOnDisk());
         return hasMemory
                 ? hasCandidates()
-                : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty() && !awaitsReader(ready.element());
+                : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty() && !awaitsReader(ready.first());
     }
 
     /** Jobs that wait for their keys take as much room in the inlet, so they are no reason to begin fewer. */
@@ -640,7 +763,7 @@ final class Jobs implements Kind {
     private boolean mustWithdraw() {
         return offersAreOutdated
                 || (!offered.isEmpty()
-                        && (awaitsQueue() || (!ready.isEmpty() && ready.element().id < offered.getLast().id)));
+                        && (awaitsQueue() || (!ready.isEmpty() && ready.first().id < offered.getLast().id)));
     }
 
     /** Their indexes are not used again, so a round that was planned on them falls short. */
@@ -683,7 +806,7 @@ final class Jobs implements Kind {
 
     /** A result that has yet to be read may have come in time, and so may one that deferred results keep out. */
     private boolean mayEndLeases() {
-        return !hasNewResults() && (deferred.isEmpty() || !keepsResultsOut());
+        return !hasNewResults() && !table.cancels.isPending() && (deferred.isEmpty() || !keepsResultsOut());
     }
 
     /** Null while it is on disk. */
@@ -743,7 +866,11 @@ final class Jobs implements Kind {
 
     /** The queue shrinks only at its front, so this copies deferred results to its end. Returns false while some have yet to be. */
     private boolean requeueDeferred() {
-        if (!deferred.isEmpty() && table.part.isRunning() && !hasResultsToSettle() && results.undecided() == 0) {
+        if (!deferred.isEmpty()
+                && table.part.isRunning()
+                && !table.cancels.isPending()
+                && !hasResultsToSettle()
+                && results.undecided() == 0) {
             if (firstUnsettled() >= requeuedBelow && deferredPinTooMuch()) {
                 requeuedBelow = nextResult;
             }
@@ -961,11 +1088,7 @@ final class Jobs implements Kind {
         job.search = null;
         table.recall(table.row(job.id));
         Line line = job.line;
-        unfinished.remove(line.unfinished.remove().id);
-        if (!line.unfinished.isEmpty()) {
-            behindTheirKeys--;
-            ready.add(line.unfinished.element());
-        }
+        endFirst(line);
         job.serial = exit;
         if (line.finished.isEmpty() && mayLeave(job)) {
             leave(job, table.render(output));
@@ -975,6 +1098,14 @@ final class Jobs implements Kind {
         }
         if (!refill(line.key)) {
             refilling.add(line.key);
+        }
+    }
+
+    private void endFirst(Line line) {
+        unfinished.remove(line.unfinished.remove().id);
+        if (!line.unfinished.isEmpty()) {
+            behindTheirKeys--;
+            ready.add(line.unfinished.element());
         }
     }
 

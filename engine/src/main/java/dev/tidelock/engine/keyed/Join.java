@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each input fills the groups of a key oldest first. So only the oldest can be full, and groups always leave from the front of their key's line.
  * One that is full or late while some of its items are on disk is <i>closed</i>: it leaves its line, and its row's time becomes its turn at its outlet, counted down from -1.
  */
-final class Join implements Kind {
+final class Join implements Cancellable {
     /** An inlet is emptied after each run of steps, so this bounds only those of undecided rounds. */
     private static final int INLET_PLACES = 1 << 16;
 
@@ -225,7 +226,9 @@ final class Join implements Kind {
         long[] next = inlets.stream().mapToLong(inlet -> inlet.items.start()).toArray();
         int done = 0;
         for (Arrival arrival : arrivals) {
-            Value item = inlets.get(arrival.input()).nearFront(next[arrival.input()]);
+            Value item = next[arrival.input()] < table.cancels.limit(arrival.input())
+                    ? inlets.get(arrival.input()).nearFront(next[arrival.input()])
+                    : null;
             if (item == null) {
                 break;
             }
@@ -249,7 +252,9 @@ final class Join implements Kind {
         long dueNanos = Math.min(release(out), release(late));
         // An item that was let in as a partner must find its group.
         awaitsRounds = isCrowded() && freePlaces() < 0;
-        dueNanos = awaitsRounds || !arrivals.isEmpty() ? dueNanos : Math.min(dueNanos, expire());
+        dueNanos = awaitsRounds || !arrivals.isEmpty() || table.cancels.isPending()
+                ? dueNanos
+                : Math.min(dueNanos, expire());
         lateItems.save();
         return dueNanos;
     }
@@ -296,6 +301,27 @@ final class Join implements Kind {
             }
         }
         return NEVER;
+    }
+
+    @Override
+    public boolean gather(String key, Piece piece) {
+        if (IntStream.range(0, inlets.size())
+                .anyMatch(input -> inlets.get(input).items.start() < table.cancels.limit(input))) {
+            return false;
+        }
+        var _ = rowsOf(key).allMatch(row -> piece.add(row, row.itemCount()));
+        return true;
+    }
+
+    @Override
+    public List<Value> cancel(TableRow row, List<Value> items) {
+        removeOldest(row.key);
+        table.drop(row.id);
+        return IntStream.range(0, items.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(row::mark))
+                .map(items::get)
+                .toList();
     }
 
     @Override
@@ -370,7 +396,7 @@ final class Join implements Kind {
 
     @Override
     public void list(@Nullable String key, Listing listing) {
-        ByteString start = ByteString.copyFromUtf8(key == null ? "" : opening(key));
+        ByteString start = JsonText.startOfGroup(key);
         for (Outlet outlet : List.of(out, late)) {
             listing.scan(
                     outlet.queue,
@@ -520,10 +546,6 @@ final class Join implements Kind {
         for (Value item : items) {
             places[(int) inputs[next++]] = item;
         }
-        return new JsonText(opening(key)).list(Arrays.asList(places));
-    }
-
-    private static String opening(String key) {
-        return "{\"key\":" + key + ",\"items\":";
+        return JsonText.group(key, Arrays.asList(places));
     }
 }

@@ -6,6 +6,7 @@ import dev.tidelock.engine.store.Concatenation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Puts items into a JSON object as they were sent, without parsing them. */
 final class JsonText {
@@ -38,6 +39,20 @@ final class JsonText {
             text(index == 0 ? "" : ",").item(elements.get(index));
         }
         return text("]");
+    }
+
+    /** A join's group, or a piece at {@code cancelled}. */
+    static JsonText group(String key, List<Value> items) {
+        return new JsonText(opening(key)).list(items);
+    }
+
+    /** What those of that key begin with, or those of any. */
+    static ByteString startOfGroup(@Nullable String key) {
+        return ByteString.copyFromUtf8(key == null ? "" : opening(key));
+    }
+
+    private static String opening(String key) {
+        return "{\"key\":" + key + ",\"items\":";
     }
 
     /** An object that was made here, with a first field that says where it is. */

@@ -22,6 +22,7 @@ import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,6 +60,9 @@ public final class KeyedBuffer extends Region {
 
     public final KeyedStore store;
 
+    /** By the buffer's end, and last the private one. */
+    private final List<Queue> queues = new ArrayList<>();
+
     private final Table table;
     private final Chore runNext = new Chore(part.firing::acceptFirst, this::run);
     private final Chore absorb = new Chore(context.reporting::add, this::absorb);
@@ -95,14 +99,16 @@ public final class KeyedBuffer extends Region {
                 ends.size());
         this.store = store;
         BufferEnd privateSide = hide(store.outer.getLast());
-        List<Queue> queues = new ArrayList<>();
         for (EndStore side : store.outer) {
             queues.add(new Queue(
                     side.equals(privateSide.store) ? privateSide : (BufferEnd) ends.get(side.index()),
                     hide(store.inner.get(queues.size()))));
         }
         table = new Table(store, part, queues, this::stir);
-        kind = Kind.of(table, trail);
+        Kind plain = Kind.of(table, trail);
+        kind = store.definition.cancels()
+                ? new Cancelling(table, (Cancellable) plain, queues.get(table.inputs), queues.get(queues.size() - 2))
+                : plain;
         rightOfWay = new RightOfWay(
                 IntStream.range(0, store.inputs())
                         .filter(kind::takesResults)
@@ -195,14 +201,14 @@ public final class KeyedBuffer extends Region {
 
     /** From 0 to 1. It counts as full while its table has no memory. */
     public double fullness() {
-        return table.isFull() ? 1 : Math.min(1, (double) store.held() / store.buffer.capacity());
+        return table.isFull() ? 1 : Math.min(1, (double) store.heldInPlaces() / store.buffer.capacity());
     }
 
     /** For its first output to report. Only what is ready to leave has an age. */
     public PartReport.@Nullable Delay delay(BufferEnd firstOutput) {
         return firstOutput.delay(
                 kind.waitsByDesign() ? 0 : store.held(),
-                table.queues.subList(store.inputs(), table.queues.size() - 1).stream()
+                queues.subList(store.inputs(), queues.size() - 1).stream()
                         .mapToLong(Queue::ageMillis)
                         .reduce(kind.hiddenAgeMillis(), Math::max),
                 table.isFull() || hiddenEnds.stream().anyMatch(BufferEnd::isHeldBack));
@@ -235,7 +241,7 @@ public final class KeyedBuffer extends Region {
     }
 
     public boolean holdsGroups() {
-        return kind instanceof Join;
+        return store.definition instanceof Primitive.Join;
     }
 
     @Override
@@ -255,7 +261,7 @@ public final class KeyedBuffer extends Region {
         conclude();
         if (lacksPlaces) {
             lacksPlaces = false;
-            reorder(table.queues.subList(0, store.inputs()).stream()
+            reorder(queues.subList(0, store.inputs()).stream()
                     .map(inlet -> inlet.outer)
                     .sorted(Comparator.comparingLong(input -> input.servedTicket))
                     .map(input -> input.region));
@@ -283,7 +289,7 @@ public final class KeyedBuffer extends Region {
 
     private void conclude() {
         table.save(kind.surplus());
-        table.queues.forEach(Queue::review);
+        queues.forEach(Queue::review);
         working = false;
     }
 
@@ -308,7 +314,7 @@ public final class KeyedBuffer extends Region {
     }
 
     private boolean isReliedOn() {
-        for (Queue queue : table.queues) {
+        for (Queue queue : queues) {
             if (queue.outer.reasons > 0) {
                 return true;
             }
@@ -436,9 +442,14 @@ public final class KeyedBuffer extends Region {
         }
 
         @Override
+        public @Nullable String refusal(Value item) {
+            return kind.refusal(end, item);
+        }
+
+        @Override
         public boolean isAtLimit() {
-            for (int behind = store.inputs(); behind < table.queues.size() && !kind.takesResults(end); behind++) {
-                if (table.queues.get(behind).outer.storageLimit() != null) {
+            for (int behind = store.inputs(); behind < queues.size() && !kind.takesResults(end); behind++) {
+                if (queues.get(behind).outer.storageLimit() != null) {
                     return true;
                 }
             }
@@ -467,19 +478,19 @@ public final class KeyedBuffer extends Region {
 
         @Override
         public boolean givesWay() {
-            return rightOfWay.stops(table.queues.get(end).outer);
+            return rightOfWay.stops(queues.get(end).outer);
         }
 
         @Override
         public void needRefused() {
             if (isStale()) {
-                rightOfWay.claim(table.queues.get(end).outer);
+                rightOfWay.claim(queues.get(end).outer);
             }
         }
 
         @Override
         public void needMet() {
-            rightOfWay.giveUp(table.queues.get(end).outer);
+            rightOfWay.giveUp(queues.get(end).outer);
         }
 
         @Override
@@ -505,7 +516,7 @@ public final class KeyedBuffer extends Region {
 
         @Override
         public void holdsChanged() {
-            BufferEnd outer = table.queues.get(end).outer;
+            BufferEnd outer = queues.get(end).outer;
             // Work may have waited for a reason to let go, or for a round that came to nothing.
             if (!outer.isHeld() && (!settled || kind.awaitsRounds())) {
                 absorb.schedule();

@@ -36,7 +36,7 @@ interface Kind {
             case Primitive.Join join -> new Join(join, table);
             case Primitive.Mailbox mailbox -> new Mailbox(mailbox, table);
             case Primitive.Log log -> new Log(log, table);
-            case Primitive.Bag _ -> new Bag(table).start();
+            case Primitive.Bag bag -> new Bag(bag, table).start();
             case Primitive.Pool pool -> new Pool(pool, table).start();
             case Primitive.Jobs jobs -> new Jobs(jobs, table, trail.get());
         };
@@ -87,6 +87,11 @@ interface Kind {
     /** Whether items at that input finish work, so that no backlog may keep them out. */
     default boolean takesResults(int input) {
         return false;
+    }
+
+    /** See {@link Coupling#refusal}. */
+    default @Nullable String refusal(int input, Value item) {
+        return null;
     }
 
     /** Whether work waits until undecided rounds are over. */

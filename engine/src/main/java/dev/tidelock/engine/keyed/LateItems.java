@@ -27,7 +27,7 @@ final class LateItems {
 
     /** @param change 1 if the group has come, and -1 if it has left */
     void count(Value group, int change) {
-        if (table.store.inputs() > 2) {
+        if (table.inputs > 2) {
             further += change * Math.max(0L, itemsOf(group) - 1L);
         }
     }

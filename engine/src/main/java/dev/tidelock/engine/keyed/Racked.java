@@ -25,7 +25,7 @@ abstract sealed class Racked implements Kind, RackLane.Keeper permits Bag, Pool 
     Racked(Table table) {
         this.table = table;
         inlet = table.queues.getFirst();
-        lane = requireNonNull(table.queues.get(table.store.inputs()).outer.rackLane());
+        lane = requireNonNull(table.queues.get(table.inputs).outer.rackLane());
     }
 
     /** To be called once the kind is built. */

@@ -9,11 +9,13 @@ import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.keys.Routing;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that a {@link Kind} can read and change: its buffer's queues, rows and clock. */
@@ -24,8 +26,13 @@ final class Table {
     final KeyedStore store;
     final LivePart part;
 
-    /** By the buffer's end, and last the private one. */
+    /** By the buffer's {@linkplain Primitive.Keyed#plainEnd plain} end, and last the private one. */
     final List<Queue> queues;
+
+    /** How many of those are inlets. */
+    final int inputs;
+
+    final CancelOrder cancels;
 
     /** A number of the kind's own, which is saved with its other changes. */
     long cursor;
@@ -62,11 +69,20 @@ final class Table {
     private boolean arrearsAreUnsaved;
     private boolean changed;
 
-    /** @param wake has the kind run again */
-    Table(KeyedStore store, LivePart part, List<Queue> queues, Runnable wake) {
+    /**
+     * @param all by the buffer's end, and last the private one
+     * @param wake has the kind run again
+     */
+    Table(KeyedStore store, LivePart part, List<Queue> all, Runnable wake) {
         this.store = store;
         this.part = part;
-        this.queues = queues;
+        this.queues = IntStream.range(0, all.size())
+                .filter(end -> store.definition.plainEnd(end) >= 0)
+                .mapToObj(all::get)
+                .toList();
+        this.inputs = store.inputs() - (store.definition.cancels() ? 1 : 0);
+        this.cancels = new CancelOrder(
+                store, part, queues.subList(0, inputs), store.definition.cancels() ? all.get(inputs) : null);
         this.face = store.face().index();
         this.partition = PartitionNames.indexOf(part.id.connector());
         this.cursor = store.tally().cursor();

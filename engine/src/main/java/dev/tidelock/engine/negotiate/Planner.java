@@ -89,6 +89,7 @@ final class Planner {
     /** Each step that may not fire now takes an end out of the search, so this ends. */
     private boolean findStep(View view) {
         while (view.finder.next(coordinator.wantsOptions())) {
+            refuseIfTurnedDown(view);
             if (!redate(view) && view.attempts.admit(view.finder.step)) {
                 view.automaton.accept();
                 view.blockages.noteStep(view, view.finder.step);
@@ -101,6 +102,27 @@ final class Planner {
             redated.clear();
         }
         return false;
+    }
+
+    /** A put that is the step's only source is refused in its place, if a buffer says so. A stored item has nobody to tell. */
+    private static void refuseIfTurnedDown(View view) {
+        Step step = view.finder.step;
+        String cause = null;
+        int sources = 0;
+        int source = 0;
+        for (int use = 0; use < step.uses(); use++) {
+            LiveEnd end = view.end(step.end(use));
+            Value item = step.value(use);
+            if (end.kind().source()) {
+                sources++;
+                source = use;
+            } else if (cause == null && item != null && end.kind() == End.Kind.PUSH) {
+                cause = end.refusal(item);
+            }
+        }
+        if (cause != null && sources == 1 && view.end(step.end(source)).kind() == End.Kind.PUT) {
+            step.refuseInstead(source, cause);
+        }
     }
 
     /**

@@ -349,6 +349,9 @@ public sealed interface Effect {
     /** Drops all arrivals but the newest {@code kept}. */
     record DropArrivals(int end, int kept) implements OnTable {}
 
+    /** Where the queues of the other inputs ended at the step that brought the cancel with that index. It goes with that cancel. */
+    record CancelMark(int end, long index, List<Long> inletEnds) implements OnTable {}
+
     /**
      * Sets a table's clock and counts.
      *

@@ -103,6 +103,7 @@ public final class Format {
     static final int EARLIER_NUMBERS = 192;
     static final int RETIRE_WITH_EARLIER_NUMBERS = 193;
     static final int SUBSCRIBED_AT = 194;
+    static final int CANCEL_MARK = 195;
     static final int TIME_OF_DAY = 124;
     static final int OPEN_QUEUE = 125;
     static final int ENQUEUE = 126;

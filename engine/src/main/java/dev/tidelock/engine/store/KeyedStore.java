@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -66,6 +68,7 @@ public final class KeyedStore {
 
     private final int inputs;
     private final Deque<Integer> arrivals = new ArrayDeque<>(0);
+    private final NavigableMap<Long, List<Long>> cancelMarks = new TreeMap<>();
     private TableRows rows = new TableRows();
     private KeyQueues queues;
     private Effect.Tally tally;
@@ -159,6 +162,24 @@ public final class KeyedStore {
         return arrivals;
     }
 
+    /** See {@link Effect.CancelMark}. Null if the cancel has none yet. */
+    public @Nullable List<Long> cancelMark(long index) {
+        return cancelMarks.get(index);
+    }
+
+    /** As {@link #held}, without the cancels that wait and the pieces at {@code cancelled}, which take no places. */
+    public long heldInPlaces() {
+        return definition.cancels()
+                ? held()
+                        - cancelInlet().size()
+                        - outer.get(outer.size() - 2).items().size()
+                : held();
+    }
+
+    private Items cancelInlet() {
+        return outer.get(inputs - 1).items();
+    }
+
     /** How many items, groups or jobs it holds. */
     public long held() {
         long held = tally.surplus() + queues.items();
@@ -170,8 +191,8 @@ public final class KeyedStore {
 
     /** As {@link #held}, but each of a join's groups counts as its items. */
     public long heldItems() {
-        return definition instanceof Primitive.Join
-                ? held() - rows.size() + rowItems + face().items().size() * (inputs - 1) + furtherLateItems
+        return definition instanceof Primitive.Join join
+                ? held() - rows.size() + rowItems + face().items().size() * (join.inputs() - 1) + furtherLateItems
                 : held();
     }
 
@@ -293,6 +314,9 @@ public final class KeyedStore {
             rows.stream().forEach(row -> out.accept(new Effect.Row(face, row, 0)));
         }
         arrivals.forEach(input -> out.accept(new Effect.Arrival(face, input)));
+        cancelMarks
+                .tailMap(cancelInlet().start())
+                .forEach((index, ends) -> out.accept(new Effect.CancelMark(face, index, ends)));
         queues.describe(face, out);
         if (log != null) {
             log.describe(face, out);
@@ -316,6 +340,10 @@ public final class KeyedStore {
                 put(rows.get(page.id()).pagedOutTo(outer.getLast().items()));
             case Effect.DropRow drop -> count(rows.remove(drop.id()), -1);
             case Effect.Arrival arrival -> arrivals.add(arrival.input());
+            case Effect.CancelMark mark -> {
+                cancelMarks.headMap(cancelInlet().start()).clear();
+                cancelMarks.put(mark.index(), mark.inletEnds());
+            }
             case Effect.DropArrivals drop -> {
                 while (arrivals.size() > drop.kept()) {
                     arrivals.remove();

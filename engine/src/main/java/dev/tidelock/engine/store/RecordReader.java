@@ -167,6 +167,7 @@ public final class RecordReader {
             case Format.DROP_ROW -> new Effect.DropRow(end(), number());
             case Format.DROP_ROWS -> new Effect.DropRows(end());
             case Format.ARRIVAL -> new Effect.Arrival(end(), small());
+            case Format.CANCEL_MARK -> new Effect.CancelMark(end(), number(), list(this::number));
             case Format.DROP_ARRIVALS -> new Effect.DropArrivals(end(), small());
             case Format.ARREARS ->
                 new Effect.Arrears(end(), ImmutableSortedMap.copyOf(list(() -> Map.entry(number(), number()))));

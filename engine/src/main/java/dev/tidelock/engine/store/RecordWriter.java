@@ -220,6 +220,16 @@ public final class RecordWriter {
             case Effect.DropRow drop -> numbers(Format.DROP_ROW, drop.end(), drop.id());
             case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());
             case Effect.Arrival arrival -> numbers(Format.ARRIVAL, arrival.end(), arrival.input());
+            case Effect.CancelMark mark -> {
+                numbers(
+                        Format.CANCEL_MARK,
+                        mark.end(),
+                        mark.index(),
+                        mark.inletEnds().size());
+                for (long inletEnd : mark.inletEnds()) {
+                    numbers(inletEnd);
+                }
+            }
             case Effect.DropArrivals drop -> numbers(Format.DROP_ARRIVALS, drop.end(), drop.kept());
             case Effect.ConfirmingPort(int end, String port) -> {
                 numbers(Format.CONFIRMING_PORT, end);

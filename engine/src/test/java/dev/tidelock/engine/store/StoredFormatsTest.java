@@ -181,6 +181,7 @@ class StoredFormatsTest {
                                 new Effect.Retire(1, "pod-é", 7, -9, 2, 6, false),
                                 new Effect.Retire(1, "import", 7, 6, 1, 6, true),
                                 new Effect.EarlierNumbers(1, 2),
+                                new Effect.CancelMark(1, 4, List.of(7L, 1L << 40)),
                                 new Effect.SubscribedAt(1, "audit", Samples.BYTES.bytes()),
                                 new Effect.Era(1, 6),
                                 new Effect.RecordSteps(List.of(Samples.BYTES, Samples.ORDER)),

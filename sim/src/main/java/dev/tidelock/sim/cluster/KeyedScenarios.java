@@ -32,6 +32,30 @@ final class KeyedScenarios {
                     + " lossy(w, u) fifo<4>(u, v) syncdrain(v, go) WORKER(v, r) }",
             "(in, lo, work, out, failed) { jobs<ORDER, TIME, 2, K>(in, w, r, out, failed) prioritymerger(w, lo, work) fifo<9>(w, v) WORKER(v, r) }");
 
+    /** Some cancel in the step of an item, a lease or a result, or two buffers at once. */
+    private static final List<String> CANCELLING = List.of(
+            "(in[1..2], c, out, late, gone) { transformer<KEY>(c, k) cancellablejoin<KEY, TIME, K>(in[1..2], out, late, k, gone) }",
+            "(a, b, out, late, gone) { sync(a, in[1]) sync(b, in[2]) filter<\"value % 5 == 0\">(b, c) transformer<KEY>(c, k)"
+                    + " cancellablejoin<KEY, TIME, K>(in[1..2], out, late, k, gone) }",
+            "(a, in[2..3], c, lo, out, gone) { lossy(a, in[1]) fifo1(c, d) transformer<KEY>(d, k)"
+                    + " cancellablejoin<KEY, TIME, K>(in[1..3], out, out, k, g) prioritymerger(g, lo, gone) }",
+            "(in, c, work, out, failed, gone) { transformer<KEY>(c, k) cancellablejobs<KEY, TIME, 3, K>(in, w, r, out, failed, k, gone)"
+                    + " sync(w, work) fifo<2>(w, v) WORKER(v, r) }",
+            "(a, work, out, gone) { filter<\"value % 5 > 0\">(a, in) filter<\"value % 5 < 2\">(a, c) transformer<KEY>(c, k)"
+                    + " cancellablejobs<KEY, TIME, 2, K>(in, w, r, out, out, k, gone) sync(w, work) WORKER(w, r) }",
+            "(a, work, out, failed, gone) { lossy(a, in) cancellablejobs<KEY, TIME, 2, K>(in, w, r, out, failed, k, gone) sync(w, work)"
+                    + " fifo<3>(w, v) WORKER(v, r) filter<\"value.job % 4 == 0\">(w, x) transformer<\"value.job\">(x, c) transformer<KEY>(c, k) }",
+            "(a, c, work, out, failed, gone) { transformer<KEY>(c, k) cancellablejobs<KEY, TIME, 2, 200>(in, w, r, out, failed, k, gone) sync(a, in) sync(w, work)"
+                    + " fifo<3>(w, v) WORKER(v, r) filter<\"value.job < 1000 && value.attempt == 1\">(w, x) transformer<\"value.job + 4200\">(x, in) }",
+            "(a, c, x, y, gone) { lossy(a, l) transformer<KEY>(c, k) cancellablebag<KEY, K>(l, m, k, gone)"
+                    + " filter<\"value % 3 == 0\">(m, x) filter<\"value % 3 > 0\">(m, f) fifo<2>(f, y) }",
+            "(a, b, out, late, x, y) { filter<\"value % 5 == 0\">(a, c) transformer<KEY>(c, k) cancellablebag<KEY, K>(a, m, k, x) fifo1(m, in[1]) sync(b, in[2])"
+                    + " cancellablejoin<KEY, TIME, K>(in[1..2], out, late, k, y) }",
+            "(a, out, gone) { cancellablebag<KEY, K>(a, out, k, gone) filter<\"value % 3 == 0\">(out, c) transformer<KEY>(c, k) }",
+            "(a, b, c, work, out, late, x, y) { transformer<KEY>(c, k) sync(a, in[1]) sync(b, in[2])"
+                    + " cancellablejoin<KEY, TIME, K>(in[1..2], out, late, k, x) cancellablejobs<KEY, TIME, 2, K>(a, work, r, o, o, k, y)"
+                    + " filter<\"false\">(o, r) }");
+
     /** No reader of this port comes at the end, so what lies before it must hold nothing up. */
     static final String UNREAD_PORT = "unread";
 
@@ -72,7 +96,15 @@ final class KeyedScenarios {
     }
 
     static Connector draw(SplittableRandom random) {
-        String shape = pick(random, SHAPES)
+        return draw(random, SHAPES);
+    }
+
+    static Connector drawCancelling(SplittableRandom random) {
+        return draw(random, CANCELLING);
+    }
+
+    private static Connector draw(SplittableRandom random, List<String> shapes) {
+        String shape = pick(random, shapes)
                 .replace("WORKER", WORKER)
                 .replace("ORDER", pick(random, List.of("\"\"", "KEY", "KEY")))
                 .replace(

@@ -160,7 +160,7 @@ final class ProgressOracle {
         if (keyed != null) {
             return keyed.definition instanceof Primitive.Join
                     || keyed.outer.indexOf(push) > 0
-                    || keyed.held() < keyed.buffer.capacity();
+                    || keyed.heldInPlaces() < keyed.buffer.capacity();
         }
         Buffer buffer = buffer(push.end());
         return stored(buffer.readerShard(), End.Kind.POP, buffer.name())
@@ -306,7 +306,8 @@ final class ProgressOracle {
             KeyedStore keyed = stored.keyed();
             boolean reads = stored.end().kind().source();
             if (keyed != null) {
-                return stored.items().end() + (reads ? 0 : (keyed.buffer.capacity() - keyed.held()) / keyed.inputs());
+                return stored.items().end()
+                        + (reads ? 0 : (keyed.buffer.capacity() - keyed.heldInPlaces()) / keyed.inputs());
             }
             Buffer buffer = buffer(stored.end());
             int shard = reads ? buffer.writerShard() : buffer.readerShard();

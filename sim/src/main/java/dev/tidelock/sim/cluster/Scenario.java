@@ -159,6 +159,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    static Scenario drawCancelling(SplittableRandom random) {
+        Connector connector = KeyedScenarios.drawCancelling(random);
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
     static Scenario drawCalls(SplittableRandom random) {
         Connector connector = CallScenarios.draw(random);
         return new Scenario(connector, placeAtRandom(connector, 1, random));

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -122,9 +123,23 @@ public final class Simulation {
      * restores, and one has tiny limits.
      */
     public static Summary runCalls(long seed) {
+        return runCourse(seed, Scenario::drawCalls, world -> {
+            StampOracle.check(world.history);
+            MailboxOracle.check(world);
+        });
+    }
+
+    /** On a connector with buffers that can be cancelled. Even seeds are as {@link #runKeyed}, and the others as {@link #runCalls}. */
+    public static Summary runCancels(long seed) {
+        return seed % 2 == 0
+                ? run(seed, Pace.ERRATIC, Scenario::drawCancelling, simulation -> simulation.runWithRestores(seed / 2))
+                : runCourse(seed / 2, Scenario::drawCancelling, _ -> {});
+    }
+
+    private static Summary runCourse(long seed, Function<SplittableRandom, Scenario> plain, Consumer<World> oracles) {
         int course = Math.floorMod(seed, 6);
         Function<SplittableRandom, Scenario> draw =
-                course == 3 ? random -> Scenario.drawCalls(random).withTinyLimits(random) : Scenario::drawCalls;
+                course == 3 ? random -> plain.apply(random).withTinyLimits(random) : plain;
         return run(seed, Pace.ERRATIC, draw, simulation -> {
             World world = simulation.world;
             simulation.drains = false;
@@ -138,8 +153,7 @@ public final class Simulation {
                 case 2 -> simulation.runWithFaults(new Restorer(world, simulation.random.split(), true)::stop);
                 default -> simulation.runWithFaults(() -> {});
             };
-            StampOracle.check(world.history);
-            MailboxOracle.check(world);
+            oracles.accept(world);
             return summary;
         });
     }

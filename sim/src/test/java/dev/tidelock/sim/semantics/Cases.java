@@ -52,7 +52,8 @@ final class Cases {
         runSeeds(usualCases, seed -> {
             Connector connector = RandomConnectors.generateWithRacks(seed);
             if (connector.channels().stream()
-                    .noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed && !keyed.isRack())) {
+                    .noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
+                            && (!keyed.isRack() || keyed.cancels()))) {
                 property.accept(connector, random(seed));
             }
         });

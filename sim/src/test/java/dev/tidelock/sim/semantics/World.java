@@ -143,10 +143,9 @@ record World(Deployment deployment, State state, List<Request> pending) {
                 int channel = deployment.buffer(end.name());
                 next = next.changed(
                         channel,
-                        List.of(
-                                end.isRack()
-                                        ? new KeyedModel.Change(requireNonNull(step.pick(step.end(use))).number, null)
-                                        : rack.push(next.entries(channel), input(end), requireNonNull(value), 0)));
+                        end.isRack()
+                                ? List.of(new KeyedModel.Change(requireNonNull(step.pick(step.end(use))).number, null))
+                                : rack.enter(next.entries(channel), input(end), requireNonNull(value), 0));
             } else if (end.kind() == End.Kind.POP) {
                 next = next.popped(deployment.buffer(end.name()));
             } else {
@@ -211,10 +210,9 @@ record World(Deployment deployment, State state, List<Request> pending) {
                 model.checkBeside(held, 0, item);
                 changed = changed.changed(
                         channel,
-                        List.of(
-                                held.size() == rack.capacity()
-                                        ? new KeyedModel.Change(held.firstKey(), null)
-                                        : model.push(held, 0, item, 0)));
+                        held.size() == rack.capacity()
+                                ? List.of(new KeyedModel.Change(held.firstKey(), null))
+                                : model.enter(held, 0, item, 0));
             } catch (ExpressionFailure _) {
                 // The pool cannot hold that one.
             }

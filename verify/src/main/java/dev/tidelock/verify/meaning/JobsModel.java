@@ -118,6 +118,11 @@ final class JobsModel extends KeyedModel {
     }
 
     @Override
+    List<Value> cancellable(Entry job) {
+        return job.isInside() ? List.of(work(job)) : List.of();
+    }
+
+    @Override
     boolean timesOutInOrder() {
         return false;
     }

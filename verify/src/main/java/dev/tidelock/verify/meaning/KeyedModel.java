@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * What a delay, a join or jobs does, as functions of its {@link Entry entries}, which are numbered oldest first. The reference and the search both
  * use it. Time is only a lower bound: a {@linkplain #timeouts timeout} may happen whenever it is due, or stay away.
  */
-public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel, LogModel, MailboxModel, RackModel {
+public abstract sealed class KeyedModel
+        permits CancellingModel, DelayModel, JoinModel, JobsModel, LogModel, MailboxModel, RackModel {
     /** As an entry's output: it is not ready to leave. */
     static final int INSIDE = -1;
 
@@ -98,7 +99,7 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
 
     /** Replaces, adds or removes one entry. */
     public record Change(long id, @Nullable Entry entry) {
-        static final Change NONE = new Change(-1, null);
+        static final Change NONE = new Change(Long.MIN_VALUE, null);
 
         /** Returns the change that takes it back. */
         public Change applyTo(SortedMap<Long, Entry> held) {
@@ -149,6 +150,10 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
     }
 
     public static KeyedModel of(Primitive.Keyed buffer, Tickets tickets) {
+        return buffer.cancels() ? new CancellingModel(plain(buffer, tickets)) : plain(buffer, tickets);
+    }
+
+    private static KeyedModel plain(Primitive.Keyed buffer, Tickets tickets) {
         return switch (buffer) {
             case Primitive.Delay delay -> new DelayModel(delay);
             case Primitive.Join join -> new JoinModel(join);
@@ -177,7 +182,19 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
     }
 
     /** The item enters, no sooner than {@code nowNs}. */
-    public abstract Change push(SortedMap<Long, Entry> held, int input, Value item, long nowNs);
+    abstract Change push(SortedMap<Long, Entry> held, int input, Value item, long nowNs);
+
+    /** As {@link #push}, at any input. A step's inputs enter in their order. */
+    public List<Change> enter(SortedMap<Long, Entry> held, int input, Value item, long nowNs) {
+        return List.of(push(held, input, item, nowNs));
+    }
+
+    /** What a cancel of its key takes of the entry. */
+    List<Value> cancellable(Entry entry) {
+        return entry.isInside()
+                ? entry.items().stream().flatMap(Optional::stream).toList()
+                : List.of();
+    }
 
     public Optional<Offer> offer(SortedMap<Long, Entry> held, int output) {
         return held.entrySet().stream()

@@ -18,7 +18,7 @@ final class RackModel extends KeyedModel {
 
     @Override
     public void check(int input, Value item) throws ExpressionFailure {
-        if (isPool) {
+        if (isKeyed()) {
             super.check(input, item);
             var _ = id(input, item);
         }
@@ -37,9 +37,9 @@ final class RackModel extends KeyedModel {
     }
 
     @Override
-    public Change push(SortedMap<Long, Entry> held, int input, Value item, long nowNs) {
+    Change push(SortedMap<Long, Entry> held, int input, Value item, long nowNs) {
         try {
-            Value id = isPool ? id(input, item) : Value.NULL;
+            Value id = isKeyed() ? id(input, item) : Value.NULL;
             return input == Primitive.Pool.REMOVE
                     ? find(held, id).map(entry -> new Change(entry, null)).orElse(Change.NONE)
                     : new Change(
@@ -66,6 +66,15 @@ final class RackModel extends KeyedModel {
     @Override
     Value render(Entry entry) {
         return entry.items().getFirst().orElseThrow();
+    }
+
+    @Override
+    List<Value> cancellable(Entry entry) {
+        return List.of(render(entry));
+    }
+
+    private boolean isKeyed() {
+        return !buffer.key().isEmpty();
     }
 
     private Value id(int input, Value item) throws ExpressionFailure {

@@ -250,7 +250,9 @@ final class DataFlow {
         List<Integer> wires = flow.stream()
                 .filter(wire -> isKeyed(wiring.wire(wire).channel()))
                 .boxed()
-                .sorted(Comparator.comparing(wire -> !wiring.wire(wire).writes()))
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                wire -> !wiring.wire(wire).writes())
+                        .thenComparing(wire -> wiring.wire(wire).index()))
                 .toList();
         Map<Integer, Map<Integer, Value>> entering = new HashMap<>();
         boolean room = true;
@@ -276,7 +278,7 @@ final class DataFlow {
                 Map<Integer, Value> together = entering.computeIfAbsent(channel, _ -> new HashMap<>());
                 together.put(end.index(), item);
                 room &= model(end).hasRoom(before.entries(channel), together);
-                next = next.changed(channel, List.of(model(end).push(next.entries(channel), end.index(), item, 0)));
+                next = next.changed(channel, model(end).enter(next.entries(channel), end.index(), item, 0));
             }
         }
         return room;

@@ -226,8 +226,8 @@ public final class RandomConnectors {
         int places = 1 + random.nextInt(2);
         switch (random.nextInt(11)) {
             case 0 -> add(new Primitive.Delay(millis, places), 1, 1);
-            case 1 -> add(new Primitive.Join(pick(KEYS), millis, places, 2), 2, 2);
-            case 2 -> add(new Primitive.Jobs(pick(KEYS), millis, 2, places), 2, 3);
+            case 1 -> addKeyed(new Primitive.Join(pick(KEYS), millis, places, 2, random.nextInt(3) == 0));
+            case 2 -> addKeyed(new Primitive.Jobs(pick(KEYS), millis, 2, places, random.nextInt(3) == 0));
             case 3, 4, 5 -> add(RandomRules.binary(pick(OPERATORS)), 2, 1);
             case 6, 7 -> add(RandomRules.total(random, pick(OPERATORS)), 1, 1);
             case 8 -> add(new Primitive.Filter(Expectations.condition(pick(EXPECTATIONS))), 1, 1);
@@ -237,7 +237,7 @@ public final class RandomConnectors {
 
     private void addRackOrMatch(List<String> ownPorts) {
         switch (random.nextInt(5)) {
-            case 0, 1 -> add(new Primitive.Bag(1 + random.nextInt(4)), 1, 1);
+            case 0, 1 -> addKeyed(new Primitive.Bag(random.nextInt(3) == 0 ? pick(KEYS) : "", 1 + random.nextInt(4)));
             case 2 -> {
                 int inputs = 2 + random.nextInt(2);
                 add(RandomRules.matching(inputs, () -> pick(MATCHES), random), inputs, 1);
@@ -261,6 +261,10 @@ public final class RandomConnectors {
                 builder.add(pool, String.join(" ", inputs), held).add(pool.picker(), ask + " " + held, target());
             }
         }
+    }
+
+    private void addKeyed(Primitive.Keyed buffer) {
+        add(buffer, buffer.inputNames().size(), buffer.outputNames().size());
     }
 
     private void addAutomaton() {

@@ -58,6 +58,13 @@ final class Fates {
     private final int served;
 
     private final Map<Long, Fate> byItem = new HashMap<>();
+
+    /** Its last output, if it can be cancelled. */
+    private final int cancelled;
+
+    /** By item, the items of the piece in which a reader of that output got it. */
+    private final Map<Long, List<Long>> pieces = new HashMap<>();
+
     private final Map<Long, Integer> attemptsByJob = new HashMap<>();
 
     /** By job, the one of its key that its reader began before it. */
@@ -71,15 +78,25 @@ final class Fates {
         join = wiring.primitive(channel) instanceof Primitive.Join;
         jobs = wiring.primitive(channel) instanceof Primitive.Jobs;
         served = wiring.portServedBy(wiring.wire(wiring.outputs(channel)[0]));
+        int[] outputs = wiring.outputs(channel);
+        cancelled = cancels(wiring.primitive(channel)) ? outputs.length - 1 : Wiring.NONE;
         BitSet reached = new BitSet();
-        for (int output : wiring.outputs(channel)) {
-            reached.or(wiring.downstream(wiring.node(output), next -> !Values.makes(wiring.primitive(next))));
+        BitSet ofPieces = new BitSet();
+        for (int output = 0; output < outputs.length; output++) {
+            (output == cancelled ? ofPieces : reached)
+                    .or(wiring.downstream(wiring.node(outputs[output]), next -> !Values.makes(wiring.primitive(next))));
         }
-        clients.stream()
-                .filter(client -> !Racks.isRack(wiring.primitive(channel))
-                        && !client.puts
-                        && reached.get(wiring.portNode(client.port)))
-                .forEach(this::learn);
+        for (Client client : clients) {
+            int node = wiring.portNode(client.port);
+            // Where both come, a piece looks like a group.
+            if (!client.puts && reached.get(node) != ofPieces.get(node)) {
+                if (ofPieces.get(node)) {
+                    learnPieces(client);
+                } else if (!Racks.isRack(wiring.primitive(channel))) {
+                    learn(client);
+                }
+            }
+        }
     }
 
     /** Whether no explanation can stray from the fates: each item has one way to a connector's only join or jobs, and is like no other. */
@@ -89,6 +106,7 @@ final class Fates {
                                 .filter(Values::makes)
                                 .count()
                         == 1
+                && !wiring.has(Fates::cancels)
                 && IntStream.range(0, wiring.nodeCount()).allMatch(node -> wiring.writers(node).length <= 1)
                 && IntStream.range(0, wiring.channelCount())
                         .filter(channel -> Values.regroups(wiring.primitive(channel)))
@@ -120,8 +138,46 @@ final class Fates {
                                 && behind.get(wiring.node(wiring.inputs(other)[0])));
     }
 
+    private static boolean cancels(Primitive primitive) {
+        return primitive instanceof Primitive.Keyed keyed && keyed.cancels();
+    }
+
+    private boolean isPiece(KeyedModel.Entry entry) {
+        return entry.hasPlace() && entry.output() == cancelled;
+    }
+
+    private void learnPieces(Client reader) {
+        for (Op take : reader.completed) {
+            List<Long> items = Values.exactTree(take.item().value())
+                    .path("items")
+                    .valueStream()
+                    .map(item -> Values.key(Values.of(item)))
+                    .toList();
+            items.forEach(item -> pieces.put(item, items));
+        }
+    }
+
+    /** An item that a reader got in a piece leaves in just that one, and one that left otherwise in none. */
+    private boolean agreesWithPieces(KeyedModel.Entry entry) {
+        List<Long> items = entry.items().stream()
+                .limit(jobs && !isPiece(entry) ? 1 : Long.MAX_VALUE)
+                .flatMap(Optional::stream)
+                .map(this::meaning)
+                .toList();
+        if (!isPiece(entry)) {
+            return entry.isInside() || items.stream().noneMatch(pieces::containsKey);
+        }
+        return items.stream()
+                .allMatch(item -> pieces.containsKey(item)
+                        ? items.equals(pieces.get(item))
+                        : !byItem.containsKey(Values.mix(0, item)));
+    }
+
     /** The entry has come or gone. */
     void count(KeyedModel.@Nullable Entry entry, int change) {
+        if (entry != null && isPiece(entry)) {
+            return;
+        }
         if (entry != null && jobs) {
             heldJobs.setCount(job(entry), heldJobs.count(job(entry)) + change);
         }
@@ -132,6 +188,9 @@ final class Fates {
     }
 
     boolean allow(KeyedModel.Entry entry) {
+        if (cancelled != Wiring.NONE && (!agreesWithPieces(entry) || isPiece(entry))) {
+            return agreesWithPieces(entry);
+        }
         Start earlier = jobs ? startedBefore.get(job(entry)) : null;
         if (earlier != null
                 && !heldJobs.contains(earlier.job())

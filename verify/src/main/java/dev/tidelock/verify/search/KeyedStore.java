@@ -11,6 +11,7 @@ import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,13 +134,15 @@ final class KeyedStore {
                     .pop(buffer.entries(), pop.end(), offer, move.earliestNs())
                     .forEach(change -> undoing.add(make(new Update(pop.buffer(), change))));
         });
-        move.pushes().stream().filter(push -> has(push.buffer())).forEach(push -> {
-            Buffer buffer = look(push.buffer());
-            undoing.add(make(new Update(
-                    push.buffer(),
+        move.pushes().stream()
+                .filter(push -> has(push.buffer()))
+                .sorted(Comparator.comparingInt(Move.Stored::end))
+                .forEach(push -> {
+                    Buffer buffer = look(push.buffer());
                     buffer.model()
-                            .push(buffer.entries(), push.end(), push.item().value(), move.earliestNs()))));
-        });
+                            .enter(buffer.entries(), push.end(), push.item().value(), move.earliestNs())
+                            .forEach(change -> undoing.add(make(new Update(push.buffer(), change))));
+                });
         if (move.timeout() != null) {
             undoing.add(make(move.timeout()));
         }
@@ -197,6 +200,7 @@ final class KeyedStore {
                         LongStream.of(
                                 update.change().id(),
                                 entry.output(),
+                                entry.key().fingerprint(),
                                 entry.turn(),
                                 entry.sinceNs(),
                                 entry.dueNs(),

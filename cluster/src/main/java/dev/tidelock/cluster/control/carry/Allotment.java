@@ -159,8 +159,8 @@ public final class Allotment {
 
     /** Its job never left the buffer, so nothing has to go back. */
     private static boolean isLease(Buffer buffer, String end) {
-        return buffer.keyed() instanceof Primitive.Jobs
-                && buffer.endNames().get(Primitive.Jobs.WORK).equals(end);
+        return buffer.keyed() instanceof Primitive.Jobs jobs
+                && jobs.plainEnd(buffer.endNames().lastIndexOf(end)) == Primitive.Jobs.WORK;
     }
 
     /** False if it has been taken meanwhile. */

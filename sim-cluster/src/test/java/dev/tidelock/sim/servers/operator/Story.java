@@ -47,6 +47,7 @@ public final class Story {
         PostOffice.prepare();
         Harbour.prepare();
         Crowd.prepare();
+        OrderBook.prepare();
     }
 
     public static BooleanSupplier play(World world) {
@@ -75,6 +76,9 @@ public final class Story {
         }
         if (disaster == null && world.mix.hasPools) {
             stage.residents.add(new Harbour(stage));
+        }
+        if (disaster == null && world.mix.hasOrderBook) {
+            stage.residents.add(new OrderBook(stage));
         }
         stage.residents.forEach(Resident::begin);
         storm(stage, disaster);

@@ -47,6 +47,8 @@ public final class Mix {
 
     /** Likewise, a wire with thousands of writers and heavy items. */
     public final boolean hasCrowd;
+    /** Likewise, one whose buffers can be cancelled. */
+    public final boolean hasOrderBook;
 
     /** How often a message or a thread is held up for long. */
     final double lateness;
@@ -82,6 +84,7 @@ public final class Mix {
         hasMailbox = !beginsAtEarlierLevel && (bulky || dice.chance(0.25));
         hasHistory = !beginsAtEarlierLevel && dice.chance(bulky ? 0.5 : 0.25);
         hasPools = !beginsAtEarlierLevel && dice.chance(0.15);
+        hasOrderBook = !beginsAtEarlierLevel && dice.chance(bulky ? 0.5 : 0.2);
     }
 
     /** About the longest that a commit takes without faults. */

@@ -1,0 +1,126 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CancelTest {
+    private static final String JOBS = "(in, work, result, out, failed, cancel, gone) {"
+            + " cancellablejobs<\"value.k\", \"1s\", 2, 9000>(in, w, result, out, failed, cancel, gone) sync(w, work) }";
+    private static final String JOBS_CUT = "w=0 in=1 work=2 result=1 out=2 failed=1 cancel=2 gone=1";
+
+    private static Value json(String text) {
+        return Value.json(text.replace('\'', '"'));
+    }
+
+    private static Value item(int key, int number) {
+        return json("{'k':%d,'n':%d}".formatted(key, number));
+    }
+
+    private static Value report(Value work, String rest) {
+        return json("{'ticket':" + Values.tree(work).path("ticket") + "," + rest + "}");
+    }
+
+    @Test
+    void seedsFindNothing() {
+        assertThat(Seeds.run(Simulation::runCancels, 1, 60).failures()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a=1 b=2 out=0 late=1 cancel=2 gone=1"})
+    void aCancelTakesOnlyOpenGroupsAndFreesTheirPlaces(String placement) {
+        Lockstep cluster = new Lockstep(
+                "(a, b, out, late, cancel, gone) { sync(a, in[1]) sync(b, in[2])"
+                        + " cancellablejoin<\"value.k\", \"1h\", 3>(in[1..2], out, late, cancel, gone) }",
+                placement);
+        Service first = cluster.open("a");
+        Service second = cluster.open("b");
+        Service out = cluster.open("out");
+        Service gone = cluster.open("gone");
+        first.putAll(List.of(item(1, 0), item(1, 1), item(1, 2), item(1, 3)));
+        cluster.run(100);
+        second.put(item(1, 4));
+        cluster.run(100);
+        cluster.open("cancel").putAll(List.of(json("2"), json("1.0")));
+        cluster.run(100);
+        second.put(item(1, 5));
+        out.takeAll(9);
+        gone.takeAll(9);
+        cluster.run(100);
+
+        assertThat(gone.taken)
+                .containsExactly(json("{'key':2,'items':[]}"), json("{'key':1,'items':[{'k':1,'n':1},{'k':1,'n':2}]}"));
+        assertThat(out.taken)
+                .containsExactly(
+                        json("{'key':1,'items':[{'k':1,'n':0},{'k':1,'n':4}]}"),
+                        json("{'key':1,'items':[{'k':1,'n':3},{'k':1,'n':5}]}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", JOBS_CUT})
+    void onlyTheExtensionOfACancelledJobIsRefused(String placement) {
+        Lockstep cluster = new Lockstep(JOBS, placement);
+        Service work = cluster.open("work");
+        Service result = cluster.open("result");
+        Service out = cluster.open("out");
+        cluster.open("in").putAll(List.of(item(1, 0), item(2, 1)));
+        work.takeAll(9);
+        out.takeAll(9);
+        cluster.run(100);
+        cluster.open("cancel").put(json("1"));
+        cluster.run(100);
+        result.put(report(work.taken.get(1), "'value':1"));
+        cluster.run(5000);
+        var _ = result.hears();
+
+        result.put(report(work.taken.get(0), "'extend':true"));
+        result.put(report(work.taken.get(0), "'value':0"));
+        result.put(report(work.taken.get(1), "'extend':true"));
+        cluster.run(100);
+
+        assertThat(result.hears()).containsExactly("2 refused", "3 completed", "4 completed");
+        assertThat(work.taken).hasSize(2);
+        assertThat(out.taken).containsExactly(json("{'job':{'k':2,'n':1},'value':1}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", JOBS_CUT})
+    void aLongListLeavesInPiecesAlsoFromTheDisk(String placement) {
+        Lockstep cluster = new Lockstep(JOBS, placement);
+        Service gone = cluster.open("gone");
+        Service work = cluster.open("work");
+        String padding = "x".repeat(2000);
+        cluster.open("in")
+                .putAll(IntStream.range(0, 5000)
+                        .mapToObj(number ->
+                                json("{'k':1,'n':%d,'pad':'%s'}".formatted(number, number < 3000 ? padding : "")))
+                        .toList());
+        cluster.open("in", "other").put(item(2, 0));
+        cluster.run(3000);
+        cluster.open("cancel").put(json("1"));
+        gone.takeAll(99);
+        cluster.run(5000);
+        work.takeAll(9);
+        cluster.run(100);
+
+        List<JsonNode> pieces = gone.taken.stream().map(Values::tree).toList();
+        assertThat(pieces.stream()
+                        .flatMap(piece -> piece.path("items").valueStream())
+                        .map(job -> job.path("n").asInt())
+                        .toList())
+                .isEqualTo(IntStream.range(0, 5000).boxed().toList());
+        assertThat(pieces)
+                .allMatch(piece -> piece.path("items").size() <= ConnectorLimits.PIECE_ITEMS
+                        && piece.has("more") == !piece.equals(pieces.getLast()));
+        assertThat(gone.taken).hasSize(8).allMatch(piece -> piece.size() < ConnectorLimits.PIECE_BYTES + 2000);
+        assertThat(work.taken).singleElement().asString().contains(item(2, 0).toString());
+    }
+}
