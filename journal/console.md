@@ -43,3 +43,13 @@ Values come from `inspect` as strings. A reviver had kept their digits in some b
 - Drag and scroll, or use the arrow keys, `+` and `-`, to move about. Click a folded instance to open it. Point at a channel for its source line.
 - Rates are counted at ports and buffers. The channels between them are coloured by inference, so a branch behind a
   filter can show as flowing when every item took another way to the same place.
+
+## Support questions
+
+| Question | Choice | Against |
+|---|---|---|
+| Who keeps the ten minutes of a chart? | Each server, for the 2,000 connectors that were busy there last. `trend` adds the shares up. | A page that gathers its own points is empty just when someone opens it to ask what went wrong. |
+| What is a wait? | The timing that `wait_seconds` already has, of one put at a time in each session | The count of waiting puts, read once a second, is nearly always 0. The price: a put that is stuck shows only once it completes. |
+| How do labels avoid each other? | Each frame places them in order of importance, on the first free side of their mark, and leaves out those that have none. | Wider columns would not help, since names keep a least size as the picture shrinks. |
+
+The test of labels records what the canvas draws, and compares the boxes of ink that the browser measures.

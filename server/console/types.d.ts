@@ -42,6 +42,7 @@ interface ConnectorStatus {
   bufferedItems: number;
   backlogs: Backlog[];
   problems: string[];
+  historyBytes?: number;
   partition?: { of: string; index: number; count: number; key: string | null; version: string };
 }
 
@@ -112,6 +113,7 @@ interface Description {
   name: string;
   connector: { nodes: string[]; ports: { name: string; node: number; operation: string }[]; channels: Channel[] };
   nodes: { name: string; region: number; shard: number; server: string | null }[];
+  settings: { history?: { keepMs: number; key?: string } };
   ends: End[];
   ifVersion: string;
   unconfirmed?: boolean;
@@ -135,6 +137,7 @@ interface End {
   waiting: number;
   capacity: number;
   fullness: number | null;
+  contents?: string;
 }
 
 /** A row of the panel. `waiting` is null if the end's shard did not answer. */
@@ -145,6 +148,7 @@ interface Listed {
   capacity: number;
   perSecond: number;
   fullness?: number | null;
+  contents?: string;
   refused?: number;
   lastRefusal?: string | null;
 }
@@ -167,16 +171,18 @@ interface BufferContent {
   capacity: number;
   itemsInGroups?: number;
   log?: LogStatus;
+  contents?: string;
   items: Item[];
 }
 
-/** Only a dead letter has `omitted`, `buffer` and `error`. */
+/** Only a dead letter has `omitted`, `buffer`, `error` and `at`. */
 interface Item {
   value: string;
   opaque?: boolean;
   omitted?: boolean;
   buffer?: string | null;
   error?: string | null;
+  at?: string | null;
 }
 
 interface DeadLetterPage {
@@ -187,7 +193,28 @@ interface DeadLetterPage {
 interface Step {
   step: string;
   negotiated: boolean;
-  uses: { kind: string; name: string; value: string | null }[];
+  at?: string | null;
+  uses: { kind: string; name: string; value: string | null; client?: string }[];
+}
+
+interface RecordedStep {
+  step: string;
+  at: string;
+  operations: {
+    op: "put" | "take" | "aside";
+    port: string;
+    client: string | null;
+    seq: number | null;
+    value: string;
+    buffer?: string;
+    omitted?: boolean;
+  }[];
+}
+
+interface Trend {
+  secondsApart: number;
+  points: { putsPerSecond: number; takesPerSecond: number; meanWaitMs: number | null; longestWaitMs: number | null }[];
+  unreachable: string[];
 }
 
 interface Operations {
@@ -197,6 +224,8 @@ interface Operations {
   why: Explanation;
   inspect: Inspection;
   "dead-list": DeadLetterPage;
+  history: { steps: RecordedStep[]; next: string | null };
+  trend: Trend;
 }
 
 /** What happened at a connector between two descriptions. Ends are keyed by kind and name. */

@@ -14,6 +14,7 @@ function routed(flowed) {
     name: "routed",
     nodes: [],
     unreachable: [],
+    settings: {},
     ifVersion: "1",
     connector: {
       nodes: ["in", "left", "right", "a", "b", "between", "late"],

@@ -3,7 +3,7 @@
 /** Channels whose input cannot flow unless their output does. */
 const PASS_EVERYTHING = new Set(["Sync", "Transformer"]);
 
-const BUFFERS = new Set(["Fifo", "Delay", "Join", "Jobs", "Bag", "Pool"]);
+const BUFFERS = new Set(["Fifo", "Delay", "Join", "Jobs", "Log", "Mailbox", "Pool", "Bag"]);
 
 /** @param {string} primitive */
 export function isBuffer(primitive) {

@@ -1,4 +1,4 @@
-import { addressOf, chosenConnector } from "./address.js";
+import { addressOf, chosenConnector, chosenSearch } from "./address.js";
 import { ApiError, call, hasToken, poll, useToken } from "./api.js";
 import { clusterView, health } from "./cluster-view.js";
 import { ConnectorView } from "./connector-view.js";
@@ -34,7 +34,7 @@ function render() {
   const known = [...status.connectors, ...fetched.filter((connector) => !firstPage.has(connector.name))];
   const [firstPartition] = partitionsOf({ ...status, connectors: known }, chosenConnector() ?? "");
   if (firstPartition) {
-    location.replace(addressOf(firstPartition.name));
+    location.replace(addressOf(firstPartition.name, undefined, chosenSearch()));
     return;
   }
   const opening = !view;

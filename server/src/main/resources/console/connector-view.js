@@ -1,14 +1,16 @@
 import { activityOf } from "./activity.js";
-import { addressOf, chosenEnd } from "./address.js";
+import { addressOf, chosenEnd, chosenSearch } from "./address.js";
 import { call, poll } from "./api.js";
 import { button, byName, counted, firstRows, make, show, swatch } from "./dom.js";
 import { buildGraph, foldable, isCut } from "./graph.js";
+import { HistorySearch } from "./history.js";
 import { layOut } from "./layout.js";
 import { serverColours } from "./palette.js";
 import { Panel } from "./panel.js";
 import { siblings } from "./partitions.js";
 import { Picture } from "./picture.js";
 import { stepLog } from "./step-log.js";
+import { trendCard } from "./trend.js";
 
 const REFRESH_MS = 1000;
 const SERVERS_IN_LEGEND = 9;
@@ -43,6 +45,7 @@ export class ConnectorView {
     this.colourOf = serverColours(status);
     this.picture = new Picture(closed, (vertex) => this.choose(vertex));
     this.panel = new Panel(name, closed, (port) => this.reveal(port));
+    this.history = new HistorySearch(name);
     this.log = this.newStepLog();
     this.foldButton = button("", () => this.toggleFolds());
     this.foldButton.hidden = true;
@@ -59,7 +62,7 @@ export class ConnectorView {
       "connector",
       make("header", "", make("div", "name", make("h1", "name", name), this.facts, this.partitions), tools),
       make("div", "stage card", this.problem, this.picture.element, this.legend),
-      this.log,
+      make("div", "past", this.history.element, trendCard(name, closed), this.log),
       this.panel.element,
     );
     poll(
@@ -76,6 +79,7 @@ export class ConnectorView {
     this.colourOf = serverColours(status);
     show(this.partitions, siblings(status, this.name));
     this.panel.select(chosenEnd());
+    this.history.follow();
   }
 
   newStepLog() {
@@ -124,6 +128,8 @@ export class ConnectorView {
     this.facts.textContent = facts(description, activity);
     this.showLegend(description);
     const deployed = this.status.connectors.find((connector) => connector.name === this.name);
+    const recording = description.settings.history;
+    this.history.offer(recording !== undefined || deployed?.historyBytes !== undefined, recording?.key);
     this.panel.update(description, activity, deployed, this.colourOf);
     this.draw();
   }
@@ -147,7 +153,7 @@ export class ConnectorView {
   /** @param {Vertex} vertex */
   choose(vertex) {
     if (vertex.kind === "port") {
-      location.hash = addressOf(this.name, { kind: "port", name: vertex.label });
+      location.hash = addressOf(this.name, { kind: "port", name: vertex.label }, chosenSearch());
     } else if (vertex.kind === "fold") {
       this.fold(new Set([...this.folded].filter((instance) => instance !== vertex.label)));
       const opened = this.graph.vertices.find((candidate) => candidate.node === vertex.node);

@@ -187,7 +187,7 @@ function clients(inspection, port) {
  * @param {Inspection} inspection
  * @param {BufferContent} content
  */
-function items(inspection, { fill, itemsInGroups, items: shown }) {
+function items(inspection, { fill, itemsInGroups, contents, items: shown }) {
   const hidden = (fill ?? 0) - shown.length;
   // Fewer items than were asked for are all that fit in an answer.
   const more =
@@ -197,9 +197,26 @@ function items(inspection, { fill, itemsInGroups, items: shown }) {
   return [
     make("h3", "", fill === null ? "Number of items not known" : `${held(fill, itemsInGroups)}, oldest first`),
     ...(fill === null ? silence(inspection) : []),
-    ...shown.flatMap(item),
+    ...(contents ? [make("p", "quiet", contents)] : []),
+    ...byState(shown, contents),
     ...(hidden > 0 ? [more] : []),
   ];
+}
+
+/**
+ * A delay lists its due items first.
+ * @param {Item[]} shown
+ * @param {string} contents
+ */
+function byState(shown, contents = "") {
+  const due = Number(/^(\d+) due\b/.exec(contents)?.[1] ?? 0);
+  const rest = /\d+ (not due yet|behind those)/.exec(contents)?.[1];
+  /** @type {(state: string | undefined, items: Item[]) => HTMLElement[]} */
+  const group = (state, items) => [
+    ...(state && items.length > 0 ? [make("h3", "state", state)] : []),
+    ...items.flatMap(item),
+  ];
+  return [...group("due", shown.slice(0, due)), ...group(rest, shown.slice(due))];
 }
 
 /**
@@ -212,9 +229,14 @@ function held(fill, itemsInGroups) {
     : `${counted(itemsInGroups, "item")} in ${counted(fill, "group")}`;
 }
 
+/** @param {string} value */
+export function excerpt(value) {
+  return value.slice(0, ITEM_CHARACTERS).replace(/\p{Surrogate}$/u, "");
+}
+
 /** @param {Item} item */
-function item({ value, opaque, omitted, buffer, error }) {
-  const start = value.slice(0, ITEM_CHARACTERS).replace(/\p{Surrogate}$/u, "");
+function item({ value, opaque, omitted, buffer, error, at }) {
+  const start = excerpt(value);
   const notes = [
     ...(opaque ? ["Opaque bytes."] : []),
     ...(start.length < value.length ? [`Cut short: ${figure(value.length - start.length)} more characters.`] : []),
@@ -222,6 +244,7 @@ function item({ value, opaque, omitted, buffer, error }) {
   return [
     make("code", "item", omitted ? "(too large to show)" : start),
     ...(error ? [make("p", "cause warn", `From ${buffer?.replace("->", " → ")}: ${error}`)] : []),
+    ...(at ? [make("p", "quiet more", `Set aside at ${at}`)] : []),
     ...notes.map((note) => make("p", "quiet more", note)),
   ];
 }

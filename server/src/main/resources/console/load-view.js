@@ -1,6 +1,7 @@
 import { addressOf } from "./address.js";
 import { call, poll } from "./api.js";
 import { bar, button, counted, figure, firstRows, keyed, make, show } from "./dom.js";
+import { letterCard } from "./letters.js";
 
 const INTERVAL_MS = 2000;
 const LISTED = 10;
@@ -35,9 +36,12 @@ export class LoadView {
       return;
     }
     show(this.element, [
+      ...letterCard(
+        top.connectors.map(({ name, deadLetters }) => ({ name, count: deadLetters ?? 0 })),
+        true,
+      ),
       make("div", "row", make("h2", "name", "Busiest"), this.#choice("By load", false), this.#choice("By fill", true)),
       make("div", "rankings", connectors(top, this.#byFill), servers(top, this.#byFill)),
-      ...deadLetters(top),
       moves(top),
     ]);
   }
@@ -94,18 +98,6 @@ function servers(top, byFill) {
     return row(make("strong", "name", server.id), text, size(server) / most);
   });
   return make("div", "card servers", make("h3", "", "Servers"), ...rows);
-}
-
-/** @param {Top} top */
-function deadLetters(top) {
-  const holders = top.connectors
-    .map(({ name, deadLetters }) => ({ name, count: deadLetters ?? 0 }))
-    .filter(({ count }) => count > 0)
-    .toSorted((left, right) => right.count - left.count);
-  const rows = firstRows("dead letters", holders, LISTED, ({ name, count }) =>
-    make("div", "row", link(name), make("span", "tag warn", counted(count, "dead letter"))),
-  );
-  return rows.length === 0 ? [] : [make("div", "card dead", make("h3", "", "Dead letters"), ...rows)];
 }
 
 /** @param {Top} top */

@@ -1,5 +1,6 @@
 import { endKey, isBuffer } from "./activity.js";
 import { figure } from "./dom.js";
+import { boxAround, placesBeside, Space } from "./labels.js";
 import { along, BUFFER_WIDTH, curve, FOLD_HEIGHT, FOLD_WIDTH, halfWidth } from "./shapes.js";
 
 const PAPER = "#ffffff";
@@ -13,6 +14,7 @@ const FONT = "system-ui, sans-serif";
 /** Below this scale, text and marks would be specks. */
 export const DETAIL_SCALE = 0.2;
 const SMALLEST_PORT_NAME_PIXELS = 10;
+const LINE_HEIGHT = 1.15;
 /** @type {Record<string, string>} */
 const SIGNS = {
   Router: "×",
@@ -27,6 +29,10 @@ const SIGNS = {
 
 /** Draws one frame, in the picture's own coordinates. */
 export class Painter {
+  space = new Space();
+  /** @type {(() => void)[]} They are placed after the ports' names, which matter more. */
+  fillCaptions = [];
+
   /**
    * @param {CanvasRenderingContext2D} pen
    * @param {Scene} scene
@@ -60,7 +66,11 @@ export class Painter {
     }
     for (const vertex of this.vertices) {
       if (detailed || vertex.kind === "port") this.vertex(vertex);
-      if (detailed) this.caption(vertex);
+    }
+    if (detailed) {
+      for (const port of this.vertices.filter((vertex) => vertex.kind === "port")) this.portCaption(port);
+      for (const caption of this.fillCaptions) caption();
+      for (const vertex of this.vertices) this.caption(vertex);
     }
   }
 
@@ -122,8 +132,8 @@ export class Painter {
     if (isBuffer(edge.kind)) {
       this.gauge(middle.x, middle.y, BUFFER_WIDTH, 16, edge.channels);
       // Beside a steep edge the words would be crossed out if they stood below.
-      const [x, y] = Math.abs(middle.angle) > 0.5 ? [middle.x - 60, middle.y] : [middle.x, middle.y + 19];
-      this.fillCaption(edge.kind, edge.channels, x, y);
+      const side = Math.abs(middle.angle) > 0.5 ? "left" : "below";
+      this.fillCaptions.push(() => this.fillCaption(edge.kind, edge.channels, middle, side));
     } else if (edge.kind in SIGNS) {
       this.sign(along(edge, edge.cut ? 0.25 : 0.5), edge.kind, colour);
     }
@@ -140,15 +150,15 @@ export class Painter {
   /**
    * @param {string} kind
    * @param {number[]} channels
-   * @param {number} x
-   * @param {number} y
+   * @param {{x: number, y: number}} gauge
+   * @param {"left" | "below"} side
    */
-  fillCaption(kind, channels, x, y) {
+  fillCaption(kind, channels, gauge, side) {
     const { fill, capacity } = this.content(channels);
     const share = `${Number.isNaN(fill) ? "?" : figure(fill)} of ${figure(capacity)}`;
     const size = Math.min(20, Math.max(11, 10 / this.scale));
-    if (kind !== "Fifo") this.text(`${kind.toLowerCase()}: ${share}`, x, y, QUIET, size);
-    else if (capacity > 1) this.text(share, x, y, QUIET, size);
+    const words = kind !== "Fifo" ? `${kind.toLowerCase()}: ${share}` : capacity > 1 ? share : "";
+    this.label(boxAround(gauge, BUFFER_WIDTH, 16), [side, "below", "above"], { words, colour: QUIET, size });
   }
 
   /** @param {Vertex} vertex */
@@ -158,13 +168,14 @@ export class Painter {
     const colour = this.colour(vertex.node);
     if (vertex.kind === "channel" && isBuffer(vertex.label)) {
       this.gauge(x, y, BUFFER_WIDTH, 16, vertex.channels);
-      this.fillCaption(vertex.label, vertex.channels, x, y + 32);
+      this.fillCaptions.push(() => this.fillCaption(vertex.label, vertex.channels, vertex, "below"));
       return;
     }
     if (vertex.kind === "channel") {
       this.sign(vertex, vertex.label, this.flows(vertex.channels) ? FLOW : IDLE);
       return;
     }
+    this.space.take(markOf(vertex));
     pen.beginPath();
     if (vertex.kind === "fold") {
       pen.roundRect(x - FOLD_WIDTH / 2, y - FOLD_HEIGHT / 2, FOLD_WIDTH, FOLD_HEIGHT, 12);
@@ -186,7 +197,7 @@ export class Painter {
   caption(vertex) {
     const { x, y, label } = vertex;
     if (vertex.kind === "node") {
-      this.text(shortened(label), x, y - 16, QUIET, 11);
+      this.label(markOf(vertex), ["above", "below"], { words: shortened(label), colour: QUIET, size: 11 });
     } else if (vertex.kind === "fold") {
       this.text(shortened(label), x, y - 7, INK, 12, 600, FOLD_WIDTH - 10);
       if (this.content(vertex.channels).capacity > 0) {
@@ -194,17 +205,47 @@ export class Painter {
       } else {
         this.text(`${figure(vertex.channels.length)} channels`, x, y + 9, QUIET, 10);
       }
-    } else if (vertex.kind === "port") {
-      const end = this.scene.activity.ends.get(endKey(vertex.operation, label));
-      const rate = end && end.perSecond > 0 ? `${figure(Math.max(1, end.perSecond))}/s` : "";
-      const note = rate || (end && end.waiting > 0 ? `${figure(end.waiting)} waiting` : "");
-      const side = vertex.operation === "put" ? -1 : 1;
-      this.pen.textAlign = side < 0 ? "right" : "left";
-      const size = Math.max(13, SMALLEST_PORT_NAME_PIXELS / this.scale);
-      const noted = note !== "" && size < 22;
-      this.text(label, x + 28 * side, noted ? y - 0.6 * size : y, INK, size, 600);
-      this.text(noted ? note : "", x + 28 * side, y + 0.65 * size, rate ? FLOW : WAITING, 0.85 * size, 600);
-      this.pen.textAlign = "center";
+    }
+  }
+
+  /** @param {Vertex} port */
+  portCaption(port) {
+    const end = this.scene.activity.ends.get(endKey(port.operation, port.label));
+    const rate = end && end.perSecond > 0 ? `${figure(Math.max(1, end.perSecond))}/s` : "";
+    const note = rate || (end && end.waiting > 0 ? `${figure(end.waiting)} waiting` : "");
+    const size = Math.max(13, SMALLEST_PORT_NAME_PIXELS / this.scale);
+    this.label(
+      markOf(port),
+      [port.operation === "put" ? "left" : "right", "above", "below"],
+      { words: port.label, colour: INK, size, weight: 600 },
+      { words: size < 22 ? note : "", colour: rate ? FLOW : WAITING, size: 0.85 * size, weight: 600 },
+    );
+  }
+
+  /**
+   * Writes the lines beside a mark, where they cover nothing else.
+   * @param {import("./labels.js").Box} mark
+   * @param {Parameters<typeof placesBeside>[3]} sides
+   * @param {{words: string, colour: string, size: number, weight?: number}[]} all those without words are left out
+   */
+  label(mark, sides, ...all) {
+    const lines = all.filter((line) => line.words !== "");
+    if (lines.length === 0) {
+      return;
+    }
+    const widths = lines.map(({ words, size, weight = 400 }) => {
+      this.pen.font = `${weight} ${size}px ${FONT}`;
+      return this.pen.measureText(words).width;
+    });
+    const height = lines.reduce((sum, line) => sum + LINE_HEIGHT * line.size, 0);
+    const place = this.space.takeFirst(placesBeside(mark, Math.max(...widths), height, sides));
+    if (!place) {
+      return;
+    }
+    let { top } = place;
+    for (const { words, colour, size, weight } of lines) {
+      this.text(words, place.left + place.width / 2, top + (LINE_HEIGHT * size) / 2, colour, size, weight);
+      top += LINE_HEIGHT * size;
     }
   }
 
@@ -217,6 +258,7 @@ export class Painter {
    */
   gauge(x, y, width, height, channels) {
     const { pen } = this;
+    this.space.take(boxAround({ x, y }, width, height));
     const { fill, capacity } = this.content(channels);
     pen.beginPath();
     pen.roundRect(x - width / 2, y - height / 2, width, height, 3);
@@ -235,6 +277,7 @@ export class Painter {
    * @param {string} colour
    */
   sign({ x, y }, kind, colour) {
+    this.space.take(boxAround({ x, y }, 18, 18));
     this.pen.beginPath();
     this.pen.roundRect(x - 9, y - 9, 18, 18, 5);
     this.pen.fillStyle = PAPER;
@@ -325,6 +368,15 @@ export class Painter {
     const colour = Number.parseInt(this.colour(node).slice(1), 16);
     return `rgb(${[16, 8, 0].map((shift) => Math.round(219 + 0.14 * ((colour >> shift) & 255)))})`;
   }
+}
+
+/**
+ * What a vertex covers. A port's has the ring that shows when it is chosen.
+ * @param {Vertex} vertex
+ */
+function markOf(vertex) {
+  const side = vertex.kind === "port" ? 36 : 2 * halfWidth(vertex);
+  return vertex.kind === "fold" ? boxAround(vertex, FOLD_WIDTH, FOLD_HEIGHT) : boxAround(vertex, side, side);
 }
 
 /**

@@ -1,9 +1,10 @@
 import { endKey, isFurtherEnd } from "./activity.js";
-import { addressOf } from "./address.js";
+import { addressOf, chosenSearch } from "./address.js";
 import { poll } from "./api.js";
 import { backlogCard } from "./backlogs.js";
 import { bufferDetail, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
 import { bar, button, byName, counted, figure, firstRows, keyed, make, orNoMatch, show, swatch } from "./dom.js";
+import { letterCard } from "./letters.js";
 
 const REFRESH_MS = 1500;
 const LISTED_ROWS = 100;
@@ -14,6 +15,7 @@ export class Panel {
   selection;
   selecting = new AbortController();
   detail = make("section", "card detail");
+  letters = make("div", "optional");
   backlogs = make("div", "optional");
   ports = make("section", "card ports");
   buffers = make("section", "card buffers");
@@ -33,7 +35,7 @@ export class Panel {
     Object.assign(this.search, { type: "search", placeholder: hint, ariaLabel: hint });
     this.search.addEventListener("input", () => this.render());
     this.invite();
-    this.element = make("aside", "", this.detail, this.backlogs, this.search, this.ports, this.buffers);
+    this.element = make("aside", "", this.detail, this.letters, this.backlogs, this.search, this.ports, this.buffers);
   }
 
   invite() {
@@ -51,6 +53,10 @@ export class Panel {
    * @param {Scene["colourOf"]} colourOf
    */
   update(description, activity, deployed, colourOf) {
+    const letters = description.ends
+      .filter((end) => end.kind === "pop" && holdsDeadLetters(end))
+      .reduce((total, end) => total + end.waiting, 0);
+    show(this.letters, letterCard([{ name: this.connector, count: letters }], false));
     show(this.backlogs, backlogCard(deployed && description.ends.length > 0 ? [deployed] : [], false));
     const servers = new Map(
       description.connector.ports.map((port) => [port.name, description.nodes[port.node].server]),
@@ -93,7 +99,12 @@ export class Panel {
         this.row(
           "buffer",
           end.name,
-          make("span", "name", end.name.replace("->", " → ")),
+          make(
+            "span",
+            "name",
+            make("span", "", end.name.replace("->", " → ")),
+            make("small", "quiet states", end.contents ?? ""),
+          ),
           make("span", "quiet", end.name === DEAD_LETTERS ? deadLetters(end) : fillOf(end.waiting, end.capacity)),
           end.waiting === null ? make("span", "warn", "no answer") : bar(end.fullness ?? 0),
         ),
@@ -130,7 +141,7 @@ export class Panel {
    * @param {string} name
    */
   choose(kind, name) {
-    location.hash = addressOf(this.connector, { kind, name });
+    location.hash = addressOf(this.connector, { kind, name }, chosenSearch());
     this.detail.scrollIntoView({ block: "nearest" });
   }
 

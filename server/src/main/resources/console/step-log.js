@@ -107,12 +107,15 @@ export function stepLog(connector, closed) {
 }
 
 /** @param {Step} step */
-function stepRow({ step, negotiated, uses }) {
-  const names = uses.slice(0, LISTED_ENDS).map((use) => use.name.replace("->", "→"));
+function stepRow({ step, at, negotiated, uses }) {
+  const names = uses
+    .slice(0, LISTED_ENDS)
+    .map((use) => use.name.replace("->", "→") + (use.client ? ` by ${use.client}` : ""));
   const more = uses.length > LISTED_ENDS ? ` and ${figure(uses.length - LISTED_ENDS)} more` : "";
   return make(
     "div",
     "row step",
+    make("time", "quiet", at?.slice("2030-01-31T".length) ?? ""),
     make("code", "quiet", step),
     make("span", "tag", negotiated ? "negotiated" : "local"),
     make("span", "name", names.join(", ") + more),

@@ -15,6 +15,7 @@ import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Trend;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
@@ -76,6 +77,8 @@ public interface ClusterAdmin {
     Inspect.Reply inspect(Inspect request);
 
     Describe.Reply describe(Describe request);
+
+    Trend.Reply trend(Trend request);
 
     /** Tells the listener, on any thread, of saved steps until the result is run. The listener must not block. */
     Runnable trace(Trace request, Consumer<Trace.Step> listener);

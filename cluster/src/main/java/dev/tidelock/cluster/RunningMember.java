@@ -36,6 +36,7 @@ import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.cluster.shard.query.Gauges;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.query.Traces;
+import dev.tidelock.cluster.shard.query.Trends;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.steward.Reconciler;
@@ -70,6 +71,7 @@ final class RunningMember implements Member {
     private final Copies copies;
     private final Output output;
     private final Gauges gauges;
+    private final Trends trends = new Trends();
     private final LastBackup lastBackup;
     private final WarmUps warmUps;
     private final Reconciler reconciler;
@@ -150,7 +152,7 @@ final class RunningMember implements Member {
         pieces.register(MemoryPlan.ofServer().watchShards(copies::heapBytes, copies::shareHeap)::run);
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
-        gauges = new Gauges(copies, tally);
+        gauges = new Gauges(copies, tally, trends);
         lastBackup = new LastBackup(folder);
         warmUps = new WarmUps(copies, calls, tally);
         ClientLocator clientLocator = new ClientLocator();
@@ -187,6 +189,7 @@ final class RunningMember implements Member {
         new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally, clientLocator, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
+        trends.serve(calls);
         new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get(), revocations::digest)
                 .serve(calls);
         new Traces(self.id(), copies, calls).serve();
@@ -257,6 +260,11 @@ final class RunningMember implements Member {
     @Override
     public ClientLocator audience() {
         return meter.audience();
+    }
+
+    @Override
+    public void noteWait(String connector, long nanos) {
+        trends.noteWait(connector, nanos);
     }
 
     @Override

@@ -18,4 +18,7 @@ public interface Venue {
     }
 
     Output output();
+
+    /** A put at that connector has been completed so long after it came. */
+    default void noteWait(String connector, long nanos) {}
 }

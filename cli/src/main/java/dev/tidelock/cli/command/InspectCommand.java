@@ -148,7 +148,8 @@ final class InspectCommand implements Callable<Integer> {
                 (limit == 0 ? items : items.limit(limit)).toList(),
                 first.itemsInGroups(),
                 first.searched(),
-                first.log());
+                first.log(),
+                first.contents());
     }
 
     private void print(Inspect.Reply reply) {
@@ -166,7 +167,9 @@ final class InspectCommand implements Callable<Integer> {
             String groups = buffer.itemsInGroups() == null
                     ? ""
                     : " groups, with " + Output.count(buffer.itemsInGroups(), "item");
-            printItems("%s holds %s of %d%s".formatted(buffer.name(), fill, buffer.capacity(), groups), buffer);
+            String states = buffer.contents() == null ? "" : " (" + buffer.contents() + ")";
+            printItems(
+                    "%s holds %s of %d%s%s".formatted(buffer.name(), fill, buffer.capacity(), groups, states), buffer);
         }
         if (key == null) {
             reply.cells().forEach(cell -> printItems(cell.name() + " holds 1 of 1", cell));

@@ -22,6 +22,7 @@ import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Trend;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
@@ -38,6 +39,7 @@ import dev.tidelock.cluster.control.join.Quarantine;
 import dev.tidelock.cluster.control.join.ViewKeeper;
 import dev.tidelock.cluster.control.repair.CopyCounts;
 import dev.tidelock.cluster.control.term.Changes;
+import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
@@ -49,6 +51,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.chunk.ChunkTransfers;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.order.FirstItemOrders;
+import dev.tidelock.cluster.shard.query.Trends;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.net.Levels;
@@ -58,6 +61,7 @@ import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -460,6 +464,13 @@ public final class AdminDispatcher implements ClusterAdmin {
                         WorkPool.Task.QUESTION,
                         Footprint.toDescribe(deployment.layout()),
                         () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
+    }
+
+    @Override
+    public Trend.Reply trend(Trend request) {
+        Catalog catalog = lookFor(request.connector()).catalog();
+        return Trends.gather(
+                calls, catalog.requireDeployed(request.connector()).name(), new TreeSet<>(Meter.holders(catalog)));
     }
 
     @Override

@@ -95,6 +95,13 @@ final class EndCensus {
         return blockages;
     }
 
+    /** What a keyed buffer holds, in words, if anything. */
+    Optional<String> contents(String buffer) {
+        return Optional.ofNullable(get(End.Kind.POP, buffer))
+                .map(EndReport::contents)
+                .filter(held -> !held.isEmpty());
+    }
+
     /** Null unless it has a history. */
     @Nullable
     Long historyBytes() {

@@ -157,7 +157,8 @@ final class Inspector {
                         end.lastRefusal(),
                         waiting,
                         end.capacity(),
-                        ends.fullness(end.name())));
+                        ends.fullness(end.name()),
+                        end.contents()));
             }
         }
         return new Describe.Reply(
@@ -249,7 +250,8 @@ final class Inspector {
                         .toList(),
                 ends.itemsInGroups(buffer),
                 request.key() == null ? null : searched,
-                LogStatus.of(ends.get(End.Kind.POP, buffer.name()), Integer.MAX_VALUE));
+                LogStatus.of(ends.get(End.Kind.POP, buffer.name()), Integer.MAX_VALUE),
+                ends.contents(buffer.name()).orElse(null));
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */
@@ -269,6 +271,7 @@ final class Inspector {
                                 .mapToLong(Inspect.BufferContent::capacity)
                                 .sum()),
                 buffers.stream().flatMap(buffer -> buffer.items().stream()).toList(),
+                null,
                 null,
                 null,
                 null);

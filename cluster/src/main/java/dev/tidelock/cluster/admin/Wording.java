@@ -133,9 +133,7 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
 
     /** What the keyed buffer with that end holds, if anything. */
     private Optional<String> contents(String end) {
-        return Optional.ofNullable(ends.get(End.Kind.POP, Buffer.nameAt(end)))
-                .map(EndReport::contents)
-                .filter(held -> !held.isEmpty());
+        return ends.contents(Buffer.nameAt(end));
     }
 
     /** For a log that a subscriber holds back, the end of a sentence about it. */

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Settings;
 import java.util.List;
@@ -40,6 +41,7 @@ public record Describe(String connector) {
      * @param lastRefusal the cause of the last of those
      * @param waiting operations at a port, or items in a buffer
      * @param fullness as in {@link Status.BufferStatus}
+     * @param contents as in {@link Inspect.BufferContent}
      */
     public record Flow(
             String kind,
@@ -51,5 +53,8 @@ public record Describe(String connector) {
             @Nullable String lastRefusal,
             long waiting,
             int capacity,
-            @Nullable Double fullness) {}
+            @Nullable Double fullness,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String contents) {}
 }

@@ -54,6 +54,7 @@ public record Inspect(
      *
      * @param fill null if a shard that may hold some did not answer
      * @param itemsInGroups null unless it is a join, whose {@code fill} counts groups
+     * @param contents of a keyed buffer, counted by their states, such as "2 due, 5 not due yet"
      * @param searched null unless a key was asked for. Only buffers with keys are searched, and only while the reply has room.
      */
     public record BufferContent(
@@ -69,7 +70,10 @@ public record Inspect(
             Boolean searched,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            LogStatus log) {}
+            LogStatus log,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String contents) {}
 
     /** {@code value} is JSON text, and is written as it stands. Opaque bytes are {@code {"base64": "…"}}. */
     public record Item(

@@ -98,7 +98,7 @@ public final class Meter {
         });
     }
 
-    static Set<String> holders(Catalog catalog) {
+    public static Set<String> holders(Catalog catalog) {
         return catalog.dataShards().stream()
                 .flatMap(shard -> shard.holders().stream())
                 .collect(Collectors.toSet());

@@ -22,6 +22,7 @@ import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Trend;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
@@ -105,6 +106,7 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry(
                         "history-trim",
                         onConnector(History.Trim.class, History.Trim::connector, ClusterAdmin::trimHistory)),
+                Map.entry("trend", onConnector(Trend.class, Trend::connector, ClusterAdmin::trend)),
                 Map.entry("status", new Method<>(Status.class, this::status)),
                 Map.entry("why", new Method<>(Why.class, this::why)),
                 Map.entry("demote", onCluster(Membership.Demote.class, ClusterAdmin::demote)),

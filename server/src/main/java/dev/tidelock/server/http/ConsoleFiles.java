@@ -21,7 +21,10 @@ final class ConsoleFiles {
             "/dom.js",
             "/graph.js",
             "/icon.svg",
+            "/history.js",
+            "/labels.js",
             "/layout.js",
+            "/letters.js",
             "/load-view.js",
             "/outage.js",
             "/painter.js",
@@ -31,6 +34,7 @@ final class ConsoleFiles {
             "/picture.js",
             "/shapes.js",
             "/step-log.js",
+            "/trend.js",
             "/turns.js");
 
     private ConsoleFiles() {}

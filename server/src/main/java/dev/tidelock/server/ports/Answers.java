@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class Answers implements Caller {
     private final Leadership leadership;
     private final @Nullable Partitioning partitioning;
     private final Metrics.Outcomes outcomes;
+    private final LongConsumer waited;
     /** What {@code opened} says of the cluster. */
     private final Opened venue;
 
@@ -76,6 +78,7 @@ final class Answers implements Caller {
             Leadership leadership,
             @Nullable Partitioning partitioning,
             Metrics.Outcomes outcomes,
+            LongConsumer waited,
             Opened venue,
             Consumer<PortResponse> sink,
             BooleanSupplier congested,
@@ -85,6 +88,7 @@ final class Answers implements Caller {
         this.leadership = leadership;
         this.partitioning = partitioning;
         this.outcomes = outcomes;
+        this.waited = waited;
         this.venue = venue;
         this.sink = sink;
     }
@@ -194,7 +198,7 @@ final class Answers implements Caller {
         lastAnswered = seq;
         completions.add(seq, step, negotiated, value);
         if (timedSeq != 0 && seq >= timedSeq) {
-            outcomes.waitSeconds().observe((Time.nanos() - timedSinceNanos) / 1e9);
+            waited.accept(Time.nanos() - timedSinceNanos);
             timedSeq = 0;
         }
     }

@@ -268,6 +268,14 @@ public final class Ports {
         return directory.clusterId();
     }
 
+    /** A take waits for as long as there is nothing to take, so only the waits of puts are charted. */
+    void noteWait(String connector, Operation operation, long nanos) {
+        metrics.of(operation).waitSeconds().observe(nanos / 1e9);
+        if (operation == Operation.PUT) {
+            member.noteWait(connector, nanos);
+        }
+    }
+
     Metrics metrics() {
         return metrics;
     }

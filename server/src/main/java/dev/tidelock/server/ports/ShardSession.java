@@ -73,6 +73,7 @@ public final class ShardSession {
                 leadership,
                 route.partitioning(),
                 ports.metrics().of(route.operation()),
+                nanos -> ports.noteWait(client.connector(), route.operation(), nanos),
                 Opened.newBuilder()
                         .setCluster(ports.clusterId())
                         .setLeader(ports.self().address())

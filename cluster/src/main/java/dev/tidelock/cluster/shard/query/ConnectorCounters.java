@@ -75,6 +75,12 @@ final class ConnectorCounters {
     /** The connector whose reports changed last comes last. */
     private final SequencedMap<String, Counts> totals = new LinkedHashMap<>();
 
+    private final Trends trends;
+
+    ConnectorCounters(Trends trends) {
+        this.trends = trends;
+    }
+
     /** Adds what a shard's parts have done between two samples of one term. */
     synchronized void add(PartSample earlier, PartSample now, Catalog catalog) {
         now.changedSince(earlier).forEach(part -> {
@@ -88,6 +94,7 @@ final class ConnectorCounters {
     private void add(PartReport part, Counts more, Catalog catalog) {
         String name = part.connector();
         if (catalog.deployed(name) != null || part.deployment() > catalog.version()) {
+            trends.noteTraffic(name, more.puts, more.takes);
             totals.putLast(name, totals.getOrDefault(name, Counts.NONE).plus(more));
         }
     }

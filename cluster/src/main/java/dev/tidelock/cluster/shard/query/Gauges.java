@@ -62,10 +62,11 @@ public final class Gauges {
     private final Map<String, Long> engineTotals = new ConcurrentHashMap<>();
     private volatile List<CopyReport> reports = List.of();
     private volatile Deadline reportsExpiry = Deadline.after(Duration.ZERO);
-    private final ConnectorCounters connectorCounters = new ConnectorCounters();
+    private final ConnectorCounters connectorCounters;
     private volatile Catalog catalog = Catalog.EMPTY;
 
-    public Gauges(Copies copies, Tally tally) {
+    public Gauges(Copies copies, Tally tally, Trends trends) {
+        this.connectorCounters = new ConnectorCounters(trends);
         this.copies = copies;
         this.tally = tally;
     }

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Revoke;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Trend;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -151,7 +152,10 @@ enum Command implements Kind {
         String port = name + "/" + stage.world.pick(List.of("in", "out", "p", "never"));
         switch (stage.world.random.nextInt(5)) {
             case 0 -> stage.status();
-            case 1 -> desk.ask("top", admin -> admin.top(new Top()));
+            case 1 -> {
+                desk.ask("top", admin -> admin.top(new Top()));
+                desk.ask("trend " + name, admin -> admin.trend(new Trend(name)));
+            }
             case 2 -> desk.ask("why " + port, admin -> admin.why(new Why(port)));
             case 3 -> desk.ask("inspect " + name, admin -> admin.inspect(new Inspect(name, 0, false)));
             default ->
