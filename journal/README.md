@@ -31,6 +31,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [A rival that is cut off](cut-off-rival.md): which waits safety forces, and which it does not.
 - [The choice of a root](choice-of-root.md): three waits that another root only moves.
 - [Patience](patience.md): requests whose partners never wait together.
+- [Meshes](meshes.md): rings and grids negotiate with no root.
 - [Folds](folds.md): many ports offered as one end.
 - [Voting before the share is saved](early-votes.md): taking the voter's commit off a round's path.
 - [One commit for a cut step, without false doubt](parallel-commit.md): early votes that do not stop a port.

@@ -18,7 +18,7 @@ Whichever pair lacks the root waits. A cure must let participants finish a round
 ## A ring's detour
 
 `RingTest` has five steps, each along two wires of a ring of five. With each of the five roots, exactly one of them takes the long way. A step that avoids it needs a tree of its own, and loans rest on there being one.
-The shards on that way are reachable and lie on the step's route, so promise 5 allows the wait.
+The shards on that way are reachable and lie on the step's route, so promise 5 allows the wait. Most rings are now [meshes](meshes.md), which have no detour.
 
 ## Gaps in a far high stream
 

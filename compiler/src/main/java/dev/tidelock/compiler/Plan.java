@@ -2,6 +2,7 @@ package dev.tidelock.compiler;
 
 import com.google.common.collect.Maps;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Settings;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * A connector placed on shards.
@@ -27,6 +29,11 @@ public record Plan(List<Part> parts, Map<String, Integer> portShards, int region
     public Plan with(Settings settings) {
         return new Plan(
                 parts.stream().map(part -> part.with(settings)).toList(), portShards, regions, fragments, nodes);
+    }
+
+    public Plan withFragments(UnaryOperator<Fragment> change) {
+        return new Plan(
+                parts.stream().map(part -> part.withFragments(change)).toList(), portShards, regions, fragments, nodes);
     }
 
     public Settings settings() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,17 @@ public record Part(
                 buffers,
                 savingPorts,
                 settings.equals(Settings.DEFAULT) ? null : settings);
+    }
+
+    public Part withFragments(UnaryOperator<Fragment> change) {
+        return new Part(
+                connector,
+                deployment,
+                shard,
+                fragments.stream().map(change).toList(),
+                buffers,
+                savingPorts,
+                chosenSettings);
     }
 
     public Part savingAt(List<String> ports) {

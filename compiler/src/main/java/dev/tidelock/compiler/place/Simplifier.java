@@ -112,7 +112,7 @@ final class Simplifier {
                 .map(cut -> new Cut(cut.wire(), number.apply(cut.node()), cut.outgoing(), cut.neighbour()))
                 .toList();
         return new Fragment(
-                draft.region, draft.shard, rank, List.copyOf(names), newAtoms, newEnds, newCuts, relaysOnly);
+                draft.region, draft.shard, rank, List.copyOf(names), newAtoms, newEnds, newCuts, relaysOnly, null);
     }
 
     /** A merged node is named after the first of its members that belongs to the main component, if one does. */

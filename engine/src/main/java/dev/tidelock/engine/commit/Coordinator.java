@@ -148,6 +148,12 @@ public final class Coordinator {
         return undecided.containsKey(round);
     }
 
+    /** Whether the round has fallen short, and the fragments that have yet to let go are all in sight. */
+    public boolean isLettingGo(long number) {
+        Round round = fallen.get(number);
+        return round != null && round.shares.stream().allMatch(piece -> piece.equals(topology.piece(piece.shard())));
+    }
+
     public boolean isIdle() {
         return undecided.isEmpty() && fallen.isEmpty();
     }
@@ -237,7 +243,7 @@ public final class Coordinator {
                     .toList()
                     .forEach(piece -> releaseFallen(round, piece));
             if (round.shares.isEmpty()) {
-                fallen.remove(id.number());
+                forgetFallen(round);
             }
         }
         if (isSettled()) {
@@ -477,6 +483,12 @@ public final class Coordinator {
         }
     }
 
+    /** In a mesh, its bids have stood until now. */
+    private void forgetFallen(Round round) {
+        fallen.remove(round.id.number());
+        region.schedule();
+    }
+
     /** A fragment acknowledges every copy of a decision, so its share goes with its holds. */
     private static void releaseFallen(Round round, Piece piece) {
         round.shares.remove(piece);
@@ -564,7 +576,7 @@ public final class Coordinator {
         }
         for (Round round : List.copyOf(fallen.values())) {
             if (hasOutlastedAll(round)) {
-                fallen.remove(round.id.number());
+                forgetFallen(round);
                 List.copyOf(round.shares).forEach(piece -> releaseFallen(round, piece));
             }
         }

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.commit;
 
-import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.part.Budget;
@@ -12,6 +11,7 @@ import dev.tidelock.engine.turn.Context;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -122,10 +122,7 @@ final class Decisions {
     private void repeat() {
         kept.forEach((round, entry) -> {
             if (entry.old) {
-                entry.routes.replaceAll((shard, route) -> {
-                    Piece piece = topology.piece(shard);
-                    return piece == null ? route : piece.route;
-                });
+                entry.routes.replaceAll((shard, route) -> Objects.requireNonNullElse(topology.routeTo(shard), route));
                 send(round, entry);
             }
             entry.old = entry.saved;

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.commit;
 
-import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.link.Urgency;
@@ -61,9 +60,9 @@ final class Relay {
             forward(notice.addAllRoute(path.subList(coordinator, path.size()).reversed())
                     .build());
         }
-        Piece below = topology.piece(route.getFirst());
-        if (below != null && !below.route.equals(route.reversed())) {
-            forward(notice.clearRoute().addAllRoute(below.route).build());
+        List<Integer> other = topology.routeTo(route.getFirst());
+        if (other != null && !other.equals(route.reversed())) {
+            forward(notice.clearRoute().addAllRoute(other).build());
         }
     }
 

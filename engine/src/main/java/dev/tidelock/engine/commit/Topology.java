@@ -7,9 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** All that the commit protocol has to do with the negotiation. A wrong answer here costs only progress. */
 public interface Topology {
-    /** The fragment at that shard, if it is in this one's subtree. */
+    /** The fragment at that shard, if it is in this one's sight. */
     @Nullable
     Piece piece(int shard);
+
+    /** Shards from this one to that fragment, if it is in sight, or a mesh has a detour to it. */
+    @Nullable
+    List<Integer> routeTo(int shard);
 
     /** Shards from the root of the region's tree to this one. */
     List<Integer> path();
@@ -17,6 +21,6 @@ public interface Topology {
     /** The coordinator's last round has been acknowledged. */
     void noteSettled();
 
-    /** Whether one of this fragment's ends has been lent to a higher fragment than that coordinator. */
+    /** Whether one of this fragment's ends has been lent to a fragment that outranks that coordinator. */
     boolean isRevoked(LiveEnd end, int coordinator);
 }

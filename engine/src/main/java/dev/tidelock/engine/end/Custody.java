@@ -4,5 +4,7 @@ package dev.tidelock.engine.end;
 public enum Custody {
     HERE,
     ABOVE,
-    BELOW
+    BELOW,
+    /** In a mesh, at any other fragment. */
+    BESIDE
 }

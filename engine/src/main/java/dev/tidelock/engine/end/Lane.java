@@ -135,6 +135,10 @@ public abstract class Lane {
         return since == freeSince;
     }
 
+    public boolean hasBeenFreeSince(long ticket) {
+        return freeSince <= ticket;
+    }
+
     /** A time since which that position has been there. Like a change in a {@link History}, it is dated when asked for. */
     public long thereSince(long index, long nowTicket) {
         if (index >= datedLimit) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Sieve;
+import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.DeadLetter;
@@ -52,6 +53,9 @@ public abstract class LiveEnd {
     public int loan;
 
     public Custody custody = Custody.HERE;
+
+    /** In a mesh, the oldest bids that count for it, oldest first. */
+    public List<Messages.Claim> claims = List.of();
 
     /** When this leader last put it in a step. A lossy sink that always accepts has waited since then. */
     public long servedTicket;
@@ -111,6 +115,8 @@ public abstract class LiveEnd {
     public boolean offeredWanted;
     public Map<Integer, Long> offeredAnswers = Map.of();
     public boolean offeredBacklog;
+    public List<Messages.Claim> offeredClaims = List.of();
+    public boolean offeredOwnerIsLost;
     public boolean releaseIsAwaited;
     public boolean contentUnreported;
     public boolean loanUnreported;
@@ -172,6 +178,12 @@ public abstract class LiveEnd {
 
     /** The chain that holds the end, as far as is known here. */
     public abstract @Nullable Chain knownOwner();
+
+    /** Whether rounds hold it whose coordinator is out of reach. */
+    public boolean ownerIsLost() {
+        Chain known = knownOwner();
+        return known != null && !region.reaches(known.shard());
+    }
 
     /** Applies a use that this shard has decided. Its lane has advanced past it. */
     public abstract void commit(Hold use);

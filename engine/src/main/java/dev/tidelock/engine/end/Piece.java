@@ -1,6 +1,7 @@
 package dev.tidelock.engine.end;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Json;
 import java.util.ArrayList;
@@ -18,6 +19,11 @@ public final class Piece {
 
     /** Whether the parent has been sent its sketch. */
     public boolean offered;
+
+    /** In a mesh, what it wants of the ends around it, and whether that has yet to be offered on. */
+    public Messages.Bids bids = Messages.Bids.getDefaultInstance();
+
+    public boolean bidsUnreported;
 
     public final VoteTiming votes = new VoteTiming();
 

@@ -124,7 +124,7 @@ public abstract class Region {
     /** A request has had its place at the port since that ticket, and younger ones wait while its repeat is expected. */
     public void expectRepeat(LiveEnd port, LongSupplier since, BooleanSupplier isExpected) {}
 
-    /** Whether that fragment is this one, or above or below it in the tree. */
+    /** Whether that fragment is this one, in its sight, or above it in the tree. */
     public abstract boolean reaches(int shard);
 
     /** Whether a search for a step goes on outside the turns. */
@@ -179,6 +179,11 @@ public abstract class Region {
 
     public boolean isCut() {
         return !own.fragment.cuts().isEmpty();
+    }
+
+    /** Whether its fragments keep no tree, and each sees only its neighbourhood. */
+    public boolean isMesh() {
+        return own.fragment.neighbourhood() != null;
     }
 
     /** Whether a step may have to choose between two ports of that kind. Readers that only get copies never compete. */

@@ -29,7 +29,7 @@ public final class Folding {
     /** To be called when the region has its ends, and before rounds are recovered. */
     public static void apply(Region region) {
         Fragment fragment = region.own.fragment;
-        if (!isAlwaysLeaf(fragment) && !fragment.relaysOnly()) {
+        if (region.isMesh() || (!isAlwaysLeaf(fragment) && !fragment.relaysOnly())) {
             return;
         }
         List<Branch> branches = Branch.in(fragment, end -> mayHide(region, end)).stream()

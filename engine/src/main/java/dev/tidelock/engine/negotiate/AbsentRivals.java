@@ -77,6 +77,7 @@ final class AbsentRivals {
                 .anyMatch(rival -> rival.port != null
                         && rival.port.piece.isOwn()
                         && (negotiation.path().size() > 1
+                                || region.isMesh()
                                 || rival.port.fold != null
                                 || negotiation.view().scope.hasShared()));
     }
@@ -175,7 +176,7 @@ final class AbsentRivals {
 
     private boolean isDown(int fragment) {
         int shard = region.part.partLocations.shardOf(fragment);
-        return negotiation.tree.neighbours().contains(fragment)
+        return negotiation.overlay.neighbours().contains(fragment)
                 ? region.context.links.isSilent(shard)
                 : region.context.host.suspects(shard);
     }

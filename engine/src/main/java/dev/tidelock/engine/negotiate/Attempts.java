@@ -9,7 +9,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, oldest first, what becomes of each enabled step that the {@link Planner} finds. A step fires if all its ends are held
@@ -18,11 +21,19 @@ import java.util.stream.IntStream;
  *
  * <p>Nothing is kept of an attempt but its ends. Any news of one puts them all back into the search, which finds the oldest
  * steps again. So attempts cannot wait for each other in a cycle, and none outlives its requests.
+ *
+ * <p>In a mesh, a step is left to the homes of its sources, and the {@link Bidder} says whether another fragment's is older.
  */
 final class Attempts {
     private final View view;
     private final AbsentRivals absentRivals;
     private final Lender lender;
+
+    /** Null in a tree. */
+    private final @Nullable Bidder bidder;
+
+    /** In a mesh, by attempted end: since when the oldest request has waited for which it is to be asked. */
+    private final Map<Integer, Long> asks = new HashMap<>(0);
 
     /** Out of the search, and no reason either. */
     private final BitSet withheld = new BitSet();
@@ -48,7 +59,8 @@ final class Attempts {
     private boolean lastWasOwn;
     private boolean hasFiredOwn;
 
-    Attempts(View view, AbsentRivals absentRivals, Lender lender) {
+    Attempts(View view, AbsentRivals absentRivals, Lender lender, @Nullable Bidder bidder) {
+        this.bidder = bidder;
         this.lender = lender;
         this.absentRivals = absentRivals;
         this.view = view;
@@ -78,6 +90,11 @@ final class Attempts {
         return attempted.stream();
     }
 
+    void forEachAsk(ObjLongConsumer<LiveEnd> ask) {
+        asks.keySet().removeIf(end -> !attempted.get(end));
+        asks.forEach((end, since) -> ask.accept(view.end(end), since));
+    }
+
     /** The ends of lower steps that an attempt relies on. They only look empty here, since they are out of the search. */
     IntStream contestedEnds() {
         return found.stream().filter(left::get);
@@ -88,9 +105,12 @@ final class Attempts {
         return exhausted;
     }
 
-    /** Whether the last search found no step, though it had every end that is within reach. */
-    boolean isAtRest() {
-        return exhausted && withheld.isEmpty() && left.isEmpty();
+    /** Whether the last search found no step, though it had those ends. In a tree, it must have had all that are within reach. */
+    boolean isAtRest(List<Integer> ends) {
+        return exhausted
+                && (bidder == null
+                        ? withheld.isEmpty() && left.isEmpty()
+                        : ends.stream().noneMatch(this::hides));
     }
 
     void noteNews(int end) {
@@ -136,9 +156,10 @@ final class Attempts {
         return outdated && !awaitsSearch;
     }
 
-    /** Whether every step whose ends are held here is to fire. */
-    boolean isUncontested() {
-        return !view.scope.hasShared()
+    /** Whether that step, and any like it, is to fire if its ends are held here. */
+    boolean isUncontested(Step step) {
+        return (bidder == null || ends(step).allMatch(end -> bidder.isAloneAt(view.end(end))))
+                && !view.scope.hasShared()
                 && attempted.isEmpty()
                 && view.waits.isIdle()
                 && absentRivals.isEmpty()
@@ -152,9 +173,15 @@ final class Attempts {
         for (int index = 0; index < step.size(); index++) {
             held &= view.holds(view.end(step.involved(index)));
         }
-        if (held && isUncontested()) {
+        if (held && bidder == null && isUncontested(step)) {
             hasFired = true;
             return true;
+        }
+        OptionalLong since = bidder == null ? OptionalLong.empty() : bidder.since(view, step);
+        if (bidder != null && since.isEmpty()) {
+            // Their homes see to them. Their partners stay in the search.
+            uses(step).filter(end -> view.end(end).kind().source()).forEach(left::set);
+            return false;
         }
         lastWasOwn = view.scope.isOwn(step);
         if (!lastWasOwn && !isToBeDecidedHere(step, held)) {
@@ -183,6 +210,9 @@ final class Attempts {
             ask(step);
             return false;
         }
+        if (bidder != null && !bid(bidder, step, since.orElseThrow(), held)) {
+            return false;
+        }
         if (!held) {
             attempt(step);
             return false;
@@ -195,8 +225,36 @@ final class Attempts {
         return true;
     }
 
+    /** Notes what the step is to ask for. Returns false if it is outranked, and those ends are then out of the search. */
+    private boolean bid(Bidder own, Step step, long since, boolean held) {
+        int[] lost =
+                ends(step).filter(end -> own.mustYield(view.end(end), since)).toArray();
+        if (lost.length == 0 && held) {
+            own.noteStep(view, step, since);
+            return true;
+        }
+        (lost.length == 0 ? ends(step) : IntStream.of(lost)).forEach(end -> {
+            note(end);
+            asks.merge(end, since, Math::min);
+        });
+        IntStream.of(lost).forEach(withheld::set);
+        return lost.length == 0;
+    }
+
+    /** What an earlier search asked for at the end counts no more. */
+    private void note(int end) {
+        if (!found.get(end)) {
+            found.set(end);
+            attempted.set(end);
+            asks.remove(end);
+        }
+    }
+
     /** The step that was last admitted has joined a round. */
     void noteRound(List<Hold> holds, long round) {
+        if (bidder != null) {
+            bidder.noteRound(holds, round);
+        }
         if (lastWasOwn && view.scope.hasShared()) {
             for (Hold hold : holds) {
                 if (hold.end() instanceof MirrorEnd mirror) {
@@ -231,8 +289,7 @@ final class Attempts {
     }
 
     private void ask(Step step) {
-        ends(step).forEach(found::set);
-        attempted.or(found);
+        ends(step).forEach(this::note);
         ends(step).mapToObj(view::end).filter(LiveEnd::isBlockedBriefly).forEach(buffers::ask);
     }
 

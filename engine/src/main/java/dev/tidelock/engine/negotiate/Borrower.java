@@ -1,6 +1,5 @@
 package dev.tidelock.engine.negotiate;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.LiveEnd;
@@ -10,8 +9,6 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.proto.Messages.Loans.Want;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
-import dev.tidelock.model.Json;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -34,7 +31,7 @@ final class Borrower {
     private final Set<MirrorEnd> shared = new LinkedHashSet<>(0);
     private final Map<MirrorEnd, Messages.Loans.Wish.Builder> unsent = new LinkedHashMap<>(0);
     private final Set<Piece> ungreeted = new LinkedHashSet<>(0);
-    private final Map<Sieve, ByteString> sieveTexts = new HashMap<>(0);
+    private final Siftings siftings = new Siftings();
     private boolean wasRunning;
 
     Borrower(Negotiation negotiation) {
@@ -52,15 +49,20 @@ final class Borrower {
     void notePieces(Set<Piece> before) {
         changed.clear();
         shared.clear();
-        negotiation.subtree.mirrorEnds().forEach(end -> {
+        negotiation.mirrors.mirrorEnds().forEach(end -> {
             if (!before.contains(end.piece)) {
                 end.want = Want.NOTHING;
                 end.returnedLoan = 0;
-                ungreeted.add(end.piece);
-                send.schedule();
+                greet(end.piece);
             }
             noteLoan(end);
         });
+    }
+
+    /** Has the home's echo time the route, until it has voted. */
+    void greet(Piece home) {
+        ungreeted.add(home);
+        send.schedule();
     }
 
     void noteShared(MirrorEnd end) {
@@ -79,7 +81,7 @@ final class Borrower {
         boolean running = region.part.isRunning();
         if (running != wasRunning) {
             wasRunning = running;
-            negotiation.subtree.mirrorEnds().forEach(changed::add);
+            negotiation.mirrors.mirrorEnds().forEach(changed::add);
         }
         if (changed.isEmpty()) {
             return;
@@ -112,9 +114,7 @@ final class Borrower {
 
             wish(end).setWant(want).clearSieve();
             if (sieve != null) {
-                wish(end)
-                        .setSieve(sieveTexts.computeIfAbsent(sieve, Json::write))
-                        .setSifted(end.custody == Custody.BELOW ? end.digest() : 0);
+                wish(end).setSieve(siftings.text(sieve)).setSifted(end.custody == Custody.BELOW ? end.digest() : 0);
             }
         }
     }

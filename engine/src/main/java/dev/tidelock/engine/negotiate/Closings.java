@@ -14,7 +14,6 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
-import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Value;
@@ -31,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the verdicts on requests that have timed out. The root dismisses one when no step could serve it, whoever holds the step's ends,
  * since no other fragment sees them all. Only a take behind a lossy is left to the holder of its port, whose rounds may bind it.
+ * In a mesh, each fragment sees all the steps of its own requests, and is their root.
  */
 final class Closings {
     /** An end that a fault or a limit may keep blocked or uncertain is waited for so long. Promise 4 then allows a refusal. */
@@ -114,6 +114,9 @@ final class Closings {
 
     /** The lane is closing. If it has had a verdict, its request may have been repeated since, and has it again. */
     void add(Lane lane) {
+        if (!negotiation.answersFor(lane.end)) {
+            return;
+        }
         if (!lane.isPooled() && lane.dismissedLimit() > lane.position()) {
             untold.add(lane);
         }
@@ -144,7 +147,7 @@ final class Closings {
         lost.notePieces();
         closing.keySet().removeIf(lane -> !lane.end.piece.isOwn());
         negotiation
-                .subtree
+                .mirrors
                 .mirrorEnds()
                 .flatMap(end -> end.lanes().stream())
                 .filter(Lane::isClosing)
@@ -328,10 +331,10 @@ final class Closings {
     /** Whether the planner has seen all that the question did, and still found no step, as when this one is too large. */
     private boolean isPassedOver(View view, Closing request, Prospects.Candidate step, Question question) {
         boolean hasRivals = view.scope.prospects().hasRivals();
-        return view.attempts.isAtRest()
+        return view.attempts.isAtRest(step.ends())
                 && coordinator.isIdle()
                 && step.ends().stream()
-                        .allMatch(end -> view.holds(view.end(end))
+                        .allMatch(end -> view.isSearched(view.end(end))
                                 && !question.expected().test(end)
                                 && !mayGetRoom(view.end(end), request))
                 && view.ends().noneMatch(end -> awaitsRelease(end) || (hasRivals && mayBecomeAReason(end, request)));
@@ -375,7 +378,7 @@ final class Closings {
     }
 
     private boolean isRoot() {
-        return negotiation.tree.parent() == Tree.NO_PARENT;
+        return negotiation.path().size() == 1;
     }
 
     private Question question(View view, Lane lane, Closing request, long index) {
@@ -431,9 +434,8 @@ final class Closings {
     }
 
     /** Whether it is blocked or uncertain, and no coordinator that is out of reach is known to be the cause. */
-    private boolean isInFlux(LiveEnd end) {
-        Chain owner = end.knownOwner();
-        return (end.isOutOfService() || !end.isCertain()) && (owner == null || region.reaches(owner.shard()));
+    private static boolean isInFlux(LiveEnd end) {
+        return (end.isOutOfService() || !end.isCertain()) && !end.ownerIsLost();
     }
 
     /** The planner cannot rely on it until it hears that the last round has let go. */

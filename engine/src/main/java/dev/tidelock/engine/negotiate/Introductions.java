@@ -38,11 +38,17 @@ final class Introductions {
         this.negotiation = negotiation;
         this.region = negotiation.region;
 
-        this.phase = negotiation.tree.neighbours().isEmpty() ? Phase.OVER : Phase.UNBEGUN;
+        this.phase = negotiation.overlay.neighbours().isEmpty() ? Phase.OVER : Phase.UNBEGUN;
     }
 
     boolean areOver() {
         return phase == Phase.OVER;
+    }
+
+    /** In a mesh, two new leaders would otherwise wait for each other's offers. Nobody can use its ends until it lends them. */
+    boolean allowOffers() {
+        return areOver()
+                || (region.isMesh() && phase == Phase.LISTENING && !negotiation.absentRivals.awaitsRepeatToOffer());
     }
 
     /** To be called before steps are planned. */
@@ -57,7 +63,9 @@ final class Introductions {
         boolean late = ageNanos + COMMITS_TO_ANSWER * Math.min(ageNanos, commitNanos) >= allowedNanos;
         if (late || hasHeardAll()) {
             phase = Phase.OVER;
-            negotiation.lender.lendAllToRoot();
+            negotiation.lending.begin();
+        }
+        if (allowOffers()) {
             negotiation.offers.reportPieces();
         }
     }
@@ -84,17 +92,18 @@ final class Introductions {
     }
 
     private boolean hasHeardAll() {
-        return negotiation.tree.neighbours().stream().allMatch(this::isPlaced)
+        return negotiation.overlay.neighbours().stream().allMatch(this::isPlaced)
                 && !negotiation.absentRivals.awaitsRepeatToOffer()
-                && negotiation.subtree.pieces().stream()
+                && negotiation.mirrors.pieces().stream()
                         .filter(piece -> !piece.isOwn())
                         .flatMap(piece -> piece.ends.stream())
                         .noneMatch(this::isHeldForPredecessor);
     }
 
-    /** Whether it is known to be above this fragment, below it, or down. */
+    /** Whether it is known to be above this fragment, in its sight, of no concern to it, or down. */
     boolean isPlaced(int neighbour) {
         return negotiation.path().contains(neighbour)
+                || !negotiation.overlay.expects(neighbour)
                 || negotiation.piece(neighbour) != null
                 || region.context.links.isSilent(region.part.partLocations.shardOf(neighbour));
     }

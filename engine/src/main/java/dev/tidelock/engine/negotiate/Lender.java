@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -14,7 +13,6 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.proto.Messages.Loans.Want;
 import dev.tidelock.engine.turn.Counter;
-import dev.tidelock.model.Json;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,9 +53,6 @@ final class Lender {
     private final Map<LiveEnd, Map<Integer, Interest>> interests = new HashMap<>(0);
 
     private final Set<LiveEnd> unreviewed = new LinkedHashSet<>(0);
-
-    /** By their text. */
-    private final Map<String, Sieve> sieves = new HashMap<>(0);
 
     private final Siftings siftings = new Siftings();
 
@@ -137,12 +132,7 @@ final class Lender {
                 forget(end, borrower);
             }
             if (wish.getWant() != Want.NOTHING) {
-                NextItems items = wish.getSieve().isEmpty()
-                        ? null
-                        : siftings.of(
-                                end,
-                                sieves.computeIfAbsent(
-                                        wish.getSieve().toStringUtf8(), _ -> Json.read(wish.getSieve(), Sieve.class)));
+                NextItems items = siftings.of(end, wish.getSieve());
                 note(end, borrower, new Interest(wish.getWant(), items, wish.getSifted()));
             }
             if (end.holder == borrower) {
@@ -215,15 +205,18 @@ final class Lender {
     }
 
     private void lend(LiveEnd end, int holder) {
-        region.context.count(Counter.LOANS);
         forget(end, holder);
+        lend(end, holder, Custody.ABOVE);
+    }
+
+    /** @param away where the holder is, unless it is the end's home */
+    static void lend(LiveEnd end, int holder, Custody away) {
+        end.region.context.count(Counter.LOANS);
         end.holder = holder;
         end.loan++;
-
-        end.custody = holder == home ? Custody.HERE : Custody.ABOVE;
-
+        end.custody = holder == end.piece.shard() ? Custody.HERE : away;
         end.loanUnreported = true;
         end.changed();
-        region.part.noteActivity();
+        end.region.part.noteActivity();
     }
 }

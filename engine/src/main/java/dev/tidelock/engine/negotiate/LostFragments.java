@@ -44,7 +44,7 @@ final class LostFragments {
 
     private boolean areExpectedBack() {
         return region.context.nowNanos - changedNanos < PATIENCE_NANOS
-                && negotiation.subtree.pieces().stream()
+                && negotiation.mirrors.pieces().stream()
                         .flatMap(piece -> piece.fragment.cuts().stream())
                         .map(Cut::neighbour)
                         .anyMatch(shard -> !negotiation.introductions.isPlaced(shard));

@@ -23,6 +23,7 @@ final class MirrorEnd extends LiveEnd {
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
     private boolean settling;
+    private boolean ownerIsLost;
     private boolean certain;
     private boolean awaitsWord;
     private int cellRoom = Integer.MAX_VALUE;
@@ -68,6 +69,8 @@ final class MirrorEnd extends LiveEnd {
         certain = offer.getCertain();
         awaitsWord = offer.getAwaitsWord();
         settling = offer.getSettling();
+        claims = offer.getClaimsList();
+        ownerIsLost = offer.getOwnerIsLost();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
         answersQuestions = offer.getHalf();
@@ -190,6 +193,12 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public @Nullable Chain knownOwner() {
         return offeredOwner == null ? owner : offeredOwner;
+    }
+
+    /** In a mesh, a rival need not be in sight from here. */
+    @Override
+    public boolean ownerIsLost() {
+        return region.isMesh() ? ownerIsLost : super.ownerIsLost();
     }
 
     /** A verdict leaves it the places that need no closing take, so that it is not out of sight while the verdict travels. */

@@ -2,11 +2,13 @@ package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.commit.CommitProtocol;
+import dev.tidelock.engine.commit.Topology;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.model.Neighbourhood;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -15,14 +17,15 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers} and {@link Subtree} bring together what the fragments can do. Each end has one holder, which
- * {@link Lender} and {@link Borrower} agree on. There the {@link Planner} finds its steps, and {@link Closings} times its requests out.
+ * Phase 1 of one region, which gives progress. An {@link Overlay}, {@link Offers} and {@link Mirrors} bring together what the fragments can do. Each end has one holder, which
+ * they agree on by {@link Lending}. There the {@link Planner} finds its steps, and {@link Closings} times its requests out.
  */
 public final class Negotiation {
     final Region region;
     final CommitProtocol commit;
-    final Tree tree;
-    final Subtree subtree;
+    final Overlay overlay;
+    final Lending lending;
+    final Mirrors mirrors;
     final Offers offers;
     final Lender lender;
     final Borrower borrower;
@@ -30,6 +33,7 @@ public final class Negotiation {
     final AbsentRivals absentRivals;
     final FarQuestions farQuestions;
     final UndecidedTakes undecidedTakes = new UndecidedTakes(this);
+    private final Detours detours;
     private final Closings closings;
     private final Planner planner;
     private @Nullable View view;
@@ -37,14 +41,18 @@ public final class Negotiation {
     public Negotiation(Region region, CommitProtocol commit) {
         this.region = region;
         this.commit = commit;
-        this.tree = new Tree(this, region.own.fragment);
-        this.subtree = new Subtree(this);
+        Neighbourhood mesh = region.own.fragment.neighbourhood();
+        this.overlay = mesh == null ? new Tree(this, region.own.fragment) : new Mesh(this, mesh);
+        this.lending =
+                mesh == null ? new Lending.ByHeight(this) : new Lending.ByAge(new Bidder(this), new Arbiter(this));
+        this.mirrors = new Mirrors(this);
         this.offers = new Offers(this);
         this.lender = new Lender(this);
         this.borrower = new Borrower(this);
         this.introductions = new Introductions(this);
         this.absentRivals = new AbsentRivals(this);
         this.farQuestions = new FarQuestions(this);
+        this.detours = new Detours(this);
         this.closings = new Closings(this);
         this.planner = new Planner(region, commit.coordinator);
     }
@@ -56,14 +64,36 @@ public final class Negotiation {
         return view;
     }
 
-    /** The subtree has other fragments than before, or other routes to them. */
+    /** Null in a tree. */
+    @Nullable
+    Bidder bidder() {
+        return lending instanceof Lending.ByAge byAge ? byAge.bidder() : null;
+    }
+
+    /** Whether this fragment may time the end's requests out, and hold steps back for them. In a mesh, only their home sees all their steps. */
+    boolean answersFor(LiveEnd end) {
+        return end.piece.isOwn() || !region.isMesh();
+    }
+
+    void noteBids(Piece bidder, Messages.Bids bids) {
+        offers.reportBids(bidder, bids);
+        if (lending instanceof Lending.ByAge byAge && bidder.equals(piece(bidder.shard()))) {
+            byAge.arbiter().noteBids();
+            region.schedule();
+        }
+    }
+
+    /** Other fragments are in sight than before, or by other routes. */
     void notePieces(Set<Piece> before) {
         if (view != null) {
             absentRivals.notePieces(view);
             view.discard();
             view = null;
         }
-        borrower.notePieces(before);
+        lending.notePieces(before);
+        if (region.isMesh()) {
+            commit.noteNewWay();
+        }
         closings.notePieces();
         region.schedule();
     }
@@ -79,7 +109,7 @@ public final class Negotiation {
 
     void noteOffer(MirrorEnd end, Messages.EndOffer offer, boolean loanChanged) {
         if (loanChanged) {
-            borrower.noteLoan(end);
+            lending.noteLoan(end);
             closings.noteLoan(end);
         }
         for (Messages.LaneOffer offered : offer.getLanesList()) {
@@ -108,21 +138,20 @@ public final class Negotiation {
             view.attempts.reconsider();
         }
         introductions.proceed();
-        lender.review();
-        if (introductions.areOver() || !region.part.isRunning()) {
-            borrower.review();
-        }
+        lending.beforePlanning();
         if (isPlanning()) {
             View seen = view();
             closings.beginPass();
             seen.waits.beginPass();
             seen.attempts.beginPass();
             boolean hasMore = planner.plan(seen);
-            seen.survey.run();
+            lending.afterPlanning();
             closings.review();
             if (hasMore || seen.attempts.isDue()) {
                 region.schedule();
             }
+        } else {
+            lending.afterPlanning();
         }
     }
 
@@ -139,7 +168,7 @@ public final class Negotiation {
     public boolean awaitsVerdict(Lane lane) {
         boolean waits = view != null && !view.waits.isIdle();
         boolean attempts = view != null && view.attempts.areUnderWay();
-        if (tree.neighbours().isEmpty() && !waits && !attempts && !region.isUnsettled() && !region.awaitsWord()) {
+        if (overlay.neighbours().isEmpty() && !waits && !attempts && !region.isUnsettled() && !region.awaitsWord()) {
             return false;
         }
         if (waits) {
@@ -171,22 +200,26 @@ public final class Negotiation {
     }
 
     public void report(LiveEnd end) {
-        lender.noteChange(end);
+        lending.noteChange(end);
         offers.report(end);
     }
 
     public void report(Lane lane) {
-        lender.noteChange(lane.end);
+        lending.noteChange(lane.end);
         offers.report(lane);
     }
 
     /** See {@link Lane#noteTimeJump}. */
     public void noteTimeJump() {
-        subtree.allPieces()
+        mirrors.allPieces()
                 .flatMap(piece -> piece.offeredEnds().stream())
                 .flatMap(end -> end.lanes().stream())
                 .toList()
                 .forEach(Lane::noteTimeJump);
+        if (region.isMesh() && view != null) {
+            view.attempts.reconsider();
+            region.schedule();
+        }
     }
 
     public void noteSettled() {
@@ -196,15 +229,24 @@ public final class Negotiation {
     }
 
     public boolean seesOthers() {
-        return subtree.pieces().size() > 1;
+        return mirrors.pieces().size() > 1;
     }
 
     public @Nullable Piece piece(int shard) {
-        return subtree.piece(shard);
+        return mirrors.piece(shard);
+    }
+
+    /** See {@link Topology#routeTo}. */
+    public @Nullable List<Integer> routeTo(int shard) {
+        Piece piece = piece(shard);
+        if (piece != null) {
+            return piece.route;
+        }
+        return region.isMesh() ? detours.routeTo(shard) : null;
     }
 
     public boolean isRevoked(LiveEnd end, int borrower) {
-        return lender.isRevoked(end, borrower);
+        return lending.isRevoked(end, borrower);
     }
 
     boolean isBelow(int shard) {
@@ -212,12 +254,12 @@ public final class Negotiation {
     }
 
     public List<Integer> path() {
-        return tree.path();
+        return overlay.path();
     }
 
     public void greet(int neighbour) {
-        if (tree.neighbours().contains(neighbour)) {
-            tree.greet(neighbour);
+        if (overlay.neighbours().contains(neighbour)) {
+            overlay.greet(neighbour);
             commit.noteNewWay();
         }
     }
@@ -228,7 +270,7 @@ public final class Negotiation {
     }
 
     public void lose(int neighbour) {
-        tree.lose(neighbour);
+        overlay.lose(neighbour);
         if (!absentRivals.isEmpty()) {
             region.schedule();
         }
@@ -254,12 +296,13 @@ public final class Negotiation {
     public void receive(int neighbour, Messages.Message message) {
         introductions.noteNews();
         switch (message.getBodyCase()) {
-            case STANDING -> tree.receive(neighbour, message.getStanding());
+            case STANDING -> overlay.receive(neighbour, message.getStanding());
             case OFFER -> {
-                if (tree.isBelow(neighbour)) {
-                    subtree.receive(neighbour, message.getOffer());
+                if (overlay.listensTo(neighbour)) {
+                    mirrors.receive(neighbour, message.getOffer());
                 }
             }
+            case SEARCH -> detours.receive(message.getSearch());
             case LOANS -> forward(message.getLoans());
             default -> throw new IllegalArgumentException("not a message for a region: " + message.getBodyCase());
         }

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the parent what the subtree can do: each fragment's sketch once, and after that what changes at its ends.
+ * Tells the {@linkplain Overlay#listeners listeners} what the fragments in sight can do: each fragment's sketch once, and after that what changes at its ends.
  * Nothing here is logged.
  */
 final class Offers {
@@ -48,13 +49,15 @@ final class Offers {
     private final Negotiation negotiation;
     private final Region region;
     private final Chore send;
-    private final Shortcuts shortcuts;
     private final Deque<LiveEnd> unreported = new ArrayDeque<>(0);
     private final List<Integer> withdrawn = new ArrayList<>(0);
     private final List<Integer> handingOver = new ArrayList<>(0);
 
     /** Lanes with items for which the offer or the link had no room. */
     private final Set<Lane> cutShort = new LinkedHashSet<>(0);
+
+    /** Pieces that are to be offered whole again, though some listeners have them. */
+    private final Set<Piece> repeated = new HashSet<>(0);
 
     private final Runnable goOn = this::goOn;
     private @Nullable Drops drops;
@@ -68,7 +71,6 @@ final class Offers {
     Offers(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
-        this.shortcuts = new Shortcuts(negotiation);
         this.send = new Chore(region.context.reporting::add, this::send);
     }
 
@@ -76,13 +78,27 @@ final class Offers {
     void restart() {
         complete = true;
         cutShort.clear();
-        negotiation.subtree.pieces().forEach(piece -> piece.offered = false);
+        negotiation.mirrors.pieces().forEach(piece -> piece.offered = false);
         send.schedule();
+    }
+
+    /** A mesh has a new listener. */
+    void repeat() {
+        repeated.addAll(negotiation.mirrors.pieces());
+        send.schedule();
+    }
+
+    void reportBids(Piece bidder, Messages.Bids bids) {
+        bidder.bids = bids;
+        bidder.bidsUnreported = bidder.offered;
+        if (bidder.offered) {
+            send.schedule();
+        }
     }
 
     /** The tree has mended, and its coordinator can use no end until it hears that the rounds from before have let go. */
     void noteNewPath() {
-        for (Piece piece : negotiation.subtree.pieces()) {
+        for (Piece piece : negotiation.mirrors.pieces()) {
             piece.offeredEnds().forEach(end -> end.releaseIsAwaited = end.knownOwner() != null);
         }
     }
@@ -97,6 +113,7 @@ final class Offers {
     }
 
     void withdraw(Piece piece) {
+        repeated.remove(piece);
         if (piece.offered) {
             piece.offered = false;
             withdrawn.add(piece.shard());
@@ -123,11 +140,11 @@ final class Offers {
     }
 
     private void send() {
-        if (!negotiation.introductions.areOver()) {
+        if (!negotiation.introductions.allowOffers()) {
             return;
         }
-        negotiation.lender.review();
-        int parent = negotiation.tree.parent();
+        negotiation.lending.beforeOffering();
+        Overlay overlay = negotiation.overlay;
         Messages.Offer.Builder offer = Messages.Offer.newBuilder()
                 .setComplete(complete)
                 .addAllWithdrawnShards(withdrawn)
@@ -135,16 +152,22 @@ final class Offers {
         boolean isNews = complete || !withdrawn.isEmpty() || !handingOver.isEmpty();
         urgency = isNews ? Urgency.NOW : Urgency.EVENTUALLY;
         offerBytes = 0;
-        linkHasRoom = hasRoomOnLink(parent);
-        for (int neighbour : negotiation.tree.higherNeighbours()) {
+        linkHasRoom = true;
+        for (int neighbour : overlay.listeners()) {
             linkHasRoom = linkHasRoom && hasRoomOnLink(neighbour);
         }
-        for (Piece piece : negotiation.subtree.pieces()) {
-            if (!piece.offered && parent != Tree.NO_PARENT && hasRoom()) {
+        for (Piece piece : negotiation.mirrors.pieces()) {
+            if ((!piece.offered || repeated.contains(piece)) && overlay.passesOn(piece) && hasRoom()) {
+                repeated.remove(piece);
                 offer.addSketches(
                         Messages.Sketch.newBuilder().addAllRoute(piece.route).setFragment(piece.sketch()));
                 offerBytes += piece.sketch().size();
                 reportWhole(piece);
+            }
+            if (piece.bidsUnreported) {
+                piece.bidsUnreported = false;
+                offer.addBids(piece.bids);
+                hurry(Urgency.NOW);
             }
         }
         // The requests of a part that has moved away are not gone. They follow it.
@@ -160,10 +183,9 @@ final class Offers {
         withdrawn.clear();
         handingOver.clear();
         complete = false;
-        if (parent != Tree.NO_PARENT && (isNews || offer.getSketchesCount() > 0 || offer.getEndsCount() > 0)) {
-            negotiation.tree.tell();
-            region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
-            shortcuts.send(offer, urgency);
+        if (!overlay.listeners().isEmpty()
+                && (isNews || offer.getSketchesCount() + offer.getEndsCount() + offer.getBidsCount() > 0)) {
+            overlay.send(offer, urgency);
         }
         if (linkHasRoom) {
             goOn();
@@ -192,6 +214,7 @@ final class Offers {
 
     private void reportWhole(Piece piece) {
         piece.offered = true;
+        piece.bidsUnreported |= piece.bids.getBidsCount() > 0;
         hurry(Urgency.NOW);
         for (LiveEnd end : piece.offeredEnds()) {
             end.contentUnreported = true;
@@ -223,6 +246,9 @@ final class Offers {
             hurry(Urgency.SOON);
         }
         end.offeredWanted = offer.getWanted();
+        if (region.isMesh()) {
+            describeRivals(end, offer);
+        }
         if (end.answersQuestions()) {
             Map<Integer, Long> answers = negotiation.farQuestions.answers(end);
             if (!answers.equals(end.offeredAnswers)) {
@@ -272,6 +298,19 @@ final class Offers {
         end.unreportedLanes.forEach(lane -> offer.addLanes(describe(lane)));
         offerBytes += BYTES_PER_ENTRY * (1L + end.unreportedLanes.size());
         return offer;
+    }
+
+    /** A claim that has no rival holds nobody up. */
+    private void describeRivals(LiveEnd end, Messages.EndOffer.Builder offer) {
+        offer.addAllClaims(end.claims).setOwnerIsLost(end.ownerIsLost());
+        if (!end.claims.equals(end.offeredClaims)) {
+            hurry(end.claims.size() > 1 || end.offeredClaims.size() > 1 ? Urgency.NOW : Urgency.SOON);
+        }
+        if (end.offeredOwnerIsLost != offer.getOwnerIsLost()) {
+            hurry(Urgency.NOW);
+        }
+        end.offeredClaims = end.claims;
+        end.offeredOwnerIsLost = offer.getOwnerIsLost();
     }
 
     private Messages.LaneOffer.Builder describe(Lane lane) {

@@ -3,7 +3,6 @@ package dev.tidelock.engine.negotiate;
 import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +16,7 @@ class Outlook implements Ends {
 
     /** Whether no fault or limit keeps the end from all steps. */
     static boolean isInService(LiveEnd end) {
-        Chain owner = end.knownOwner();
-        return (!end.isOutOfService() || end.isBlockedBriefly())
-                && (owner == null || end.region.reaches(owner.shard()));
+        return (!end.isOutOfService() || end.isBlockedBriefly()) && !end.ownerIsLost();
     }
 
     @Override

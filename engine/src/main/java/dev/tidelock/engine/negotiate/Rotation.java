@@ -1,7 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.automaton.search.Step;
-import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.turn.Context;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,12 @@ final class Rotation {
         return claims.isEmpty();
     }
 
-    IntStream ends() {
+    /** Gives each claimed end, and since when its claimant has waited. */
+    void forEachClaim(BiConsumer<Integer, Long> claim) {
+        claims.forEach((claimant, ends) -> ends.forEach(end -> claim.accept(end, view.since(claimant.viewIndex))));
+    }
+
+    private IntStream ends() {
         return claims.values().stream().flatMap(List::stream).mapToInt(Integer::intValue);
     }
 
@@ -106,7 +111,7 @@ final class Rotation {
         long roundTripsNanos = view.waits.roundTripsNanos(step);
         boolean saturated = step.stream()
                 .map(view::end)
-                .allMatch(end -> end.custody != Custody.ABOVE
+                .allMatch(end -> !view.isOutranked(end.viewIndex, request.since)
                         && Outlook.isInService(end)
                         && (end.hasSupply() || end.usage.pauseNanos(nowTicket) < roundTripsNanos));
         // If other steps serve the claimant's end, its requests would keep the partners for ever.

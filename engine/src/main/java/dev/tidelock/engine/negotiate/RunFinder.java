@@ -71,8 +71,8 @@ final class RunFinder {
     /** Loans, attempts, patience and tracers each have something to say about every step. */
     private static boolean isUnwatched(View view) {
         return !view.finder.foundAside()
-                && view.attempts.isUncontested()
                 && !view.sleepers.areBeingWoken()
+                && view.attempts.isUncontested(view.finder.step)
                 && view.end(0).region.part.tracers.isEmpty();
     }
 

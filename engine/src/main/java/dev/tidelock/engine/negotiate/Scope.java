@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a fragment's <i>own</i> steps, which no fragment below it can decide, from the others. An end is <i>shared</i> if one of
  * those others could use it. All the rest are borrowed for good. Filters that could drop an item between them may never do so,
- * so a source whose only lower steps are drops is shared once the first is seen.
+ * so a source whose only lower steps are drops is shared once the first is seen. In a mesh, no fragment is below another.
  */
 final class Scope {
     private static final int MOST_CANDIDATES = 16;
@@ -48,7 +48,9 @@ final class Scope {
         this.view = view;
         this.fragments = pieces.stream().map(piece -> piece.fragment).toList();
         this.ownEnds = pieces.getFirst().ends.size();
-        IntStream.range(ownEnds, view.size()).forEach(this::classify);
+        if (fragments.getFirst().neighbourhood() == null) {
+            IntStream.range(ownEnds, view.size()).forEach(this::classify);
+        }
         if (hasShared()) {
             IntStream.range(ownEnds, view.size()).filter(this::takesDeadLetters).forEach(shared::set);
         } else {

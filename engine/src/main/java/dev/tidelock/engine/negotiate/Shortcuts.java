@@ -24,11 +24,11 @@ final class Shortcuts {
     }
 
     /** The offer has just gone to the parent. */
-    void send(Messages.OfferOrBuilder offer, Urgency urgency) {
+    void send(List<Integer> higherNeighbours, Messages.OfferOrBuilder offer, Urgency urgency) {
         if (offer.getComplete()) {
             offered.clear();
         }
-        for (int neighbour : negotiation.tree.higherNeighbours()) {
+        for (int neighbour : higherNeighbours) {
             Messages.Offer share = shareFor(neighbour, offer);
             if (!share.equals(Messages.Offer.getDefaultInstance())) {
                 negotiation.region.sendAlong(

@@ -119,8 +119,7 @@ final class Survey {
     }
 
     private void findNeeds(Patience limit) {
-
-        view.waits.ends().forEach(this::need);
+        view.waits.forEachKept((end, _, _) -> need(end));
         view.attempts.contestedEnds().forEach(this::need);
         // A search from a source is short, whereas one from a gate looks at every source behind it.
         for (MirrorEnd end : borrower.sharedEnds()) {

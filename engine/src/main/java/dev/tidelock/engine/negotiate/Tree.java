@@ -2,12 +2,15 @@ package dev.tidelock.engine.negotiate;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A fragment's place in its region's spanning tree. Each fragment tells its neighbours its path from the best root that
@@ -24,8 +28,8 @@ import java.util.TreeSet;
  * <p>The best path is the first in the order of a dictionary, which makes the tree a depth-first one: of two neighbours,
  * one is above the other. So every step has a fragment of its own that sees all of it, and needs no other to decide it.
  */
-final class Tree {
-    static final int NO_PARENT = -1;
+final class Tree implements Overlay {
+    private static final int NO_PARENT = -1;
 
     private static final Comparator<Iterable<Integer>> AS_IN_A_DICTIONARY =
             Comparators.lexicographical(Comparator.<Integer>naturalOrder());
@@ -39,11 +43,18 @@ final class Tree {
     private final Chore tell;
     private int rootRank;
     private List<Integer> path;
+    private final Shortcuts shortcuts;
+
+    /** The neighbours above the parent that can be heard. */
     private List<Integer> higher = List.of();
+
+    /** The parent, and those. */
+    private List<Integer> listeners = List.of();
 
     Tree(Negotiation negotiation, Fragment fragment) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
+        this.shortcuts = new Shortcuts(negotiation);
         this.shard = fragment.shard();
         this.rootRank = fragment.rank();
         this.path = List.of(shard);
@@ -51,42 +62,80 @@ final class Tree {
         fragment.cuts().forEach(cut -> neighbours.add(cut.neighbour()));
     }
 
-    Set<Integer> neighbours() {
+    @Override
+    public Set<Integer> neighbours() {
         return neighbours;
     }
 
-    /** Shards from the root to this one. */
-    List<Integer> path() {
+    @Override
+    public List<Integer> path() {
         return path;
     }
 
-    int parent() {
+    private int parent() {
         return parentIn(path);
     }
 
-    /** The neighbours above the parent that can be heard. */
-    List<Integer> higherNeighbours() {
-        return higher;
+    @Override
+    public Collection<Integer> listeners() {
+        return listeners;
     }
 
-    boolean isBelow(int neighbour) {
+    @Override
+    public boolean passesOn(Piece piece) {
+        return parent() != NO_PARENT;
+    }
+
+    @Override
+    public void send(Messages.Offer.Builder offer, Urgency urgency) {
+        tell();
+        region.sendAlong(List.of(parent()), Messages.Message.newBuilder().setOffer(offer), urgency);
+        shortcuts.send(higher, offer, urgency);
+    }
+
+    @Override
+    public boolean expects(int shard) {
+        return true;
+    }
+
+    /** A child's mirror, unless a shortcut offers the same fragment by a shorter route. */
+    @Override
+    public void choose(Map<Integer, Map<Integer, Piece>> offered, Map<Integer, Piece> chosen) {
+        offered.forEach((neighbour, pieces) -> {
+            if (isChild(neighbour)) {
+                pieces.forEach(chosen::putIfAbsent);
+            }
+        });
+        offered.forEach((neighbour, pieces) -> {
+            if (!isChild(neighbour)) {
+                pieces.forEach((far, shortcut) -> chosen.computeIfPresent(
+                        far, (_, known) -> shortcut.route.size() < known.route.size() ? shortcut : known));
+            }
+        });
+    }
+
+    /** Those that are below this fragment. */
+    @Override
+    public boolean listensTo(int neighbour) {
         Messages.Standing standing = standings.get(neighbour);
         return standing != null && standing.getPathList().contains(shard);
     }
 
-    boolean isChild(int neighbour) {
+    private boolean isChild(int neighbour) {
         Messages.Standing standing = standings.get(neighbour);
         return standing != null && parentIn(standing.getPathList()) == shard;
     }
 
-    void greet(int neighbour) {
+    @Override
+    public void greet(int neighbour) {
         if (neighbours.contains(neighbour)) {
             untold.add(neighbour);
             tell.schedule();
         }
     }
 
-    void receive(int neighbour, Messages.Standing standing) {
+    @Override
+    public void receive(int neighbour, Messages.Standing standing) {
         standings.put(neighbour, standing);
         if (standing.getAsks()) {
             greet(neighbour);
@@ -94,14 +143,15 @@ final class Tree {
         reconsider(neighbour);
     }
 
-    void lose(int neighbour) {
+    @Override
+    public void lose(int neighbour) {
         if (standings.remove(neighbour) != null) {
             reconsider(neighbour);
         }
     }
 
     /** Sends what the neighbours have not been told. A parent must know of its child before that child offers. */
-    void tell() {
+    private void tell() {
         for (int neighbour : untold) {
             Messages.Standing.Builder standing = Messages.Standing.newBuilder()
                     .setRootRank(rootRank)
@@ -113,8 +163,8 @@ final class Tree {
     }
 
     private void reconsider(int changedNeighbour) {
-        if (!isBelow(changedNeighbour)) {
-            negotiation.subtree.forget(changedNeighbour);
+        if (!listensTo(changedNeighbour)) {
+            negotiation.mirrors.forget(changedNeighbour);
         }
         int ownRank = region.own.fragment.rank();
         Optional<Messages.Standing> best = standings.values().stream()
@@ -145,6 +195,9 @@ final class Tree {
         higher = path.subList(0, Math.max(0, path.size() - 2)).stream()
                 .filter(standings::containsKey)
                 .toList();
+        listeners = parent() == NO_PARENT
+                ? List.of()
+                : Stream.concat(Stream.of(parent()), higher.stream()).toList();
         if (!before.containsAll(higher)) {
             negotiation.offers.restart();
         }

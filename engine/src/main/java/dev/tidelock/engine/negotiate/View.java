@@ -44,7 +44,7 @@ final class View implements Ends {
 
     View(Negotiation negotiation) {
         Region region = negotiation.region;
-        List<Piece> pieces = List.copyOf(negotiation.subtree.pieces());
+        List<Piece> pieces = List.copyOf(negotiation.mirrors.pieces());
         this.negotiation = negotiation;
         this.self = region.part.self;
 
@@ -60,7 +60,7 @@ final class View implements Ends {
         this.sleepers = new Sleepers(this, region);
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
-        this.attempts = new Attempts(this, negotiation.absentRivals, negotiation.lender);
+        this.attempts = new Attempts(this, negotiation.absentRivals, negotiation.lender, negotiation.bidder());
         this.survey = new Survey(negotiation, this);
         this.waits = new Waits(region, this);
     }
@@ -99,12 +99,33 @@ final class View implements Ends {
         return end.custody == Custody.HERE && (owner == null || owner.equals(self)) && !end.isBlockedBriefly();
     }
 
+    /** Whether the search has had the end as it is. In a mesh, no end is asked for until a step has been found. */
+    boolean isSearched(LiveEnd end) {
+        return end.custody == Custody.BESIDE ? end.knownOwner() == null && !end.isBlocked() : holds(end);
+    }
+
+    /** Whether another fragment goes first at the end, for a request that has waited since that ticket. */
+    boolean isOutranked(int end, long sinceTicket) {
+        return ends[end].custody == Custody.ABOVE || Bidder.olderRival(ends[end], sinceTicket) != null;
+    }
+
+    /** See {@link Negotiation#answersFor}. */
+    boolean answersFor(LiveEnd end) {
+        return negotiation.answersFor(end);
+    }
+
     /** Whether it is held here, or would be soon after an ask. */
     private boolean isWithinReach(LiveEnd end) {
         Chain owner = end.knownOwner();
         return end.custody != Custody.ABOVE
                 && (!end.isBlocked() || end.isBlockedBriefly())
-                && (owner == null || owner.equals(self) || (!end.piece.isOwn() && negotiation.isBelow(owner.shard())));
+                && (owner == null || owner.equals(self) || givesWay(end, owner));
+    }
+
+    private boolean givesWay(LiveEnd end, Chain owner) {
+        return end.region.isMesh()
+                ? owner.shard() != self.shard() && !end.ownerIsLost()
+                : !end.piece.isOwn() && negotiation.isBelow(owner.shard());
     }
 
     void holdWakes() {

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.negotiate;
 
-import com.google.common.collect.Streams;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
@@ -29,6 +28,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,9 +112,8 @@ final class Waits {
 
         void proceed() {
             reviseRarest();
-            boolean isMoot = !lane.isFree()
-                    || lane.since > since
-                    || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE);
+            boolean isMoot =
+                    !lane.isFree() || lane.since > since || ends.stream().anyMatch(end -> view.isOutranked(end, since));
             if (isMoot || isMet()) {
                 if (!isMoot && !lane.end.kind().source()) {
                     overdue.add(this);
@@ -274,14 +273,24 @@ final class Waits {
         return waits.isEmpty() && overdue.isEmpty() && rotation.isIdle();
     }
 
-    /** Those that must be held here. */
-    Stream<Integer> ends() {
-        return Streams.concat(
-                rotation.ends().boxed(),
-                overdue.stream().flatMap(wait -> wait.ends.stream()),
-                waits.entrySet().stream()
-                        .filter(entry -> entry.getValue().keeps || entry.getValue().rarest == entry.getKey())
-                        .map(Map.Entry::getKey));
+    interface Keeper {
+        /**
+         * The end must be held here.
+         *
+         * @param since of the request for which it is kept
+         * @param mayServe false if it has only items that do not suit that request
+         */
+        void keep(int end, long since, BooleanSupplier mayServe);
+    }
+
+    void forEachKept(Keeper keeper) {
+        rotation.forEachClaim((end, since) -> keeper.keep(end, since, () -> true));
+        overdue.forEach(wait -> wait.ends.forEach(end -> keeper.keep(end, wait.since, () -> true)));
+        waits.forEach((end, wait) -> {
+            if (wait.keeps || wait.rarest == end) {
+                keeper.keep(end, wait.since, () -> !view.end(end).hasSupply() || wait.isBack(end));
+            }
+        });
     }
 
     /** See {@link Ends#overdueSink}. */
@@ -472,6 +481,7 @@ final class Waits {
     private boolean isDue(Lane lane) {
         LiveEnd end = lane.end;
         return !end.definition.lossy()
+                && view.answersFor(end)
                 && end.custody != Custody.ABOVE
                 && !waits.containsKey(end.viewIndex)
                 && lastPause(lane)
@@ -533,7 +543,9 @@ final class Waits {
         long since = passedSince(lane);
         List<LiveEnd> ends = step.ends().stream().map(view::end).toList();
         return ends.stream().filter(end -> !end.definition.lossy()).count() >= FEWEST_ENDS - 1
-                && ends.stream().noneMatch(end -> waits.containsKey(end.viewIndex) || end.custody == Custody.ABOVE)
+                && ends.stream()
+                        .noneMatch(
+                                end -> waits.containsKey(end.viewIndex) || view.isOutranked(end.viewIndex, lane.since))
                 && (ends.stream().anyMatch(end -> end.servedTicket > since) || view.scope.isOwn(step))
                 && ends.stream().anyMatch(end -> end.usage.lastTicket() > since);
     }

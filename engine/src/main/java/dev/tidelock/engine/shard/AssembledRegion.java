@@ -128,6 +128,11 @@ sealed class AssembledRegion extends Region implements Topology permits ServedRe
     }
 
     @Override
+    public @Nullable List<Integer> routeTo(int shard) {
+        return negotiation().routeTo(shard);
+    }
+
+    @Override
     public List<Integer> path() {
         return negotiation().path();
     }

@@ -37,6 +37,7 @@ public enum Counter {
     ASKS,
     WATCHES,
     LOANS,
+    BIDS,
     REVOKED_LOANS,
     VERDICTS,
     WAITS,

@@ -221,7 +221,7 @@ final class RefusalOracle {
                 Region region = regions.computeIfAbsent(
                         first.fragments,
                         fragments ->
-                                new Region(new RegionReference(fragments), new RoundTrips(world, fragments).nanos()));
+                                new Region(new RegionReference(fragments), RoundTrips.longestNanos(world, fragments)));
                 world.clock.after(ROUND_TRIPS_WATCHED * region.roundTripNanos(), () -> judge(region));
             }
         }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The tree of a connected group of fragments, worked out from the deployment, and what promise 5 allows in it. */
@@ -21,22 +22,43 @@ final class RoundTrips {
     private long commitNanos;
 
     /** The most fragments on one path from the root that can decide a step. */
-    final int deciders;
+    private final int deciders;
 
-    RoundTrips(World world, List<Fragment> fragments) {
+    private RoundTrips(World world, List<Fragment> fragments) {
         this.world = world;
         fragments.forEach(fragment -> unvisited.put(fragment.shard(), fragment));
         deciders = Math.max(
                 1, visit(Collections.min(fragments, Comparator.comparingInt(Fragment::rank)), 0, new ArrayList<>()));
     }
 
-    /** The longest round trip from the root, with a commit. */
-    long nanos() {
-        return routeNanos + commitNanos;
+    /** So many round trips, each of that length with its commit. */
+    record Allowed(int trips, long tripNanos) {}
+
+    /** For each of the group's ends. */
+    static List<Allowed> byEnd(World world, List<Fragment> fragments) {
+        IntFunction<Allowed> byShard;
+        if (fragments.getFirst().neighbourhood() == null) {
+            Allowed anywhere = new RoundTrips(world, fragments).allowed();
+            byShard = _ -> anywhere;
+        } else {
+            byShard = new MeshTrips(world, fragments)::at;
+        }
+        return fragments.stream()
+                .flatMap(fragment ->
+                        Collections.nCopies(fragment.ends().size(), byShard.apply(fragment.shard())).stream())
+                .toList();
     }
 
-    int bound() {
-        return 2 * deciders * (deciders + 2);
+    static long longestNanos(World world, List<Fragment> fragments) {
+        return byEnd(world, fragments).stream()
+                .mapToLong(Allowed::tripNanos)
+                .max()
+                .orElse(0);
+    }
+
+    /** The round trip is the longest from the root. */
+    private Allowed allowed() {
+        return new Allowed(2 * deciders * (deciders + 2), routeNanos + commitNanos);
     }
 
     private int visit(Fragment fragment, long fromRootNanos, List<Fragment> visited) {

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import com.google.common.collect.Iterables;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
+import dev.tidelock.compiler.place.Meshes;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
@@ -251,7 +252,14 @@ record Scenario(Connector connector, Plan plan) {
     }
 
     Plan placeAgain(long deployment, SplittableRandom random) {
-        return placeAtRandom(connector, deployment, random).with(plan.settings());
+        Plan next = placeAtRandom(connector, deployment, random).with(plan.settings());
+        return hasMesh() ? Meshes.wherePossible(next) : next;
+    }
+
+    boolean hasMesh() {
+        return plan.parts().stream()
+                .flatMap(part -> part.fragments().stream())
+                .anyMatch(fragment -> fragment.neighbourhood() != null);
     }
 
     Scenario withHistory(@Nullable Recording recording) {
@@ -314,7 +322,7 @@ record Scenario(Connector connector, Plan plan) {
                 .toList();
         List<PlacementRule> rules = new ArrayList<>();
         new TreeMap<>(shards).forEach((node, shard) -> rules.add(new PlacementRule(node, "s" + shard, null, false)));
-        return Planner.plan(World.NAME, deployment, connector, rules, slots);
+        return Meshes.whereTheyPay(Planner.plan(World.NAME, deployment, connector, rules, slots));
     }
 
     /** Compiles a component's parameters and body, such as {@code (a, b) { sync(a, b) }}. */

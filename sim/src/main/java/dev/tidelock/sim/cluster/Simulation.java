@@ -254,6 +254,35 @@ public final class Simulation {
                 : run(seed, Pace.ERRATIC, draw, simulation -> simulation.runWithFaults(() -> {}));
     }
 
+    /**
+     * On a connector with a mesh. Of eight seeds, two are as {@link #runTimed}, and one each as {@link #runPatient}, {@link #runPolled} and
+     * {@link #runCalm}. The others have faults, and one of those has restores or tiny limits.
+     */
+    public static Summary runMesh(long seed) {
+        int course = Math.floorMod(seed, 8);
+        if (course < 3) {
+            return runTimed(seed, MeshScenarios::draw, course == 2 ? 50 : 0);
+        }
+        boolean limited = seed % 16 == 7;
+        Function<SplittableRandom, Scenario> draw =
+                limited ? random -> MeshScenarios.draw(random).withTinyLimits(random) : MeshScenarios::draw;
+        return run(seed, Pace.ERRATIC, draw, simulation -> {
+            simulation.drains = false;
+            if (limited) {
+                simulation.world.limiter.start(Long.MAX_VALUE);
+            }
+            return switch (course) {
+                case 3 -> simulation.runWithPolls(seed % 3 == 0);
+                case 4 -> simulation.runWithoutFaults();
+                default ->
+                    simulation.runWithFaults(
+                            seed % 16 == 15
+                                    ? new Restorer(simulation.world, simulation.random.split(), true)::stop
+                                    : () -> {});
+            };
+        });
+    }
+
     /** As {@link #run}, on a connector whose steps often fire in runs. */
     public static Summary runStraight(long seed) {
         return run(seed, Pace.ERRATIC, Scenario::drawStraight, simulation -> simulation.runWithFaults(() -> {}));

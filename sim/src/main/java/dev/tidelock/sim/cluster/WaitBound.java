@@ -15,6 +15,7 @@ import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.sim.cluster.ProgressOracle.Head;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -59,9 +60,8 @@ final class WaitBound {
             states.forEach(state -> groups.add(new Group(state)));
             List<Group> coupled =
                     groups.stream().filter(group -> group.mayAwaitBuffer).toList();
-            long sumNanos =
-                    coupled.stream().mapToLong(group -> group.boundNanos).sum();
-            coupled.forEach(group -> group.boundNanos = sumNanos);
+            long sumNanos = coupled.stream().mapToLong(Group::longestBoundNanos).sum();
+            coupled.forEach(group -> Arrays.fill(group.boundsNanos, sumNanos));
         }
         for (int index = 0; index < states.size(); index++) {
             groups.get(index).check(states.get(index));
@@ -96,9 +96,12 @@ final class WaitBound {
     private final class Group {
         private final List<End> ends;
         private final Prospects prospects;
-        private final RoundTrips roundTrips;
+
+        // By end.
+        private final List<RoundTrips.Allowed> allowed;
+        private final long[] boundsNanos;
+
         private ProgressOracle.State state;
-        private long boundNanos;
         private final boolean mayAwaitBuffer;
         private final boolean hasPriority;
 
@@ -126,16 +129,30 @@ final class WaitBound {
             hasPriority = state.fragments.stream()
                     .flatMap(fragment -> fragment.atoms().stream())
                     .anyMatch(atom -> atom.primitive() instanceof Primitive.PriorityMerger);
-            roundTrips = new RoundTrips(world, state.fragments);
-            boundNanos = roundTrips.bound() * roundTrips.nanos() + SLACK_NANOS + waitNanos();
+            allowed = RoundTrips.byEnd(world, state.fragments);
+            boundsNanos = allowed.stream()
+                    .mapToLong(each -> each.trips() * each.tripNanos() + SLACK_NANOS + waitNanos(each))
+                    .toArray();
             mayAwaitBuffer = ends.stream().anyMatch(WaitBound.this::isBufferThatMayBeAReason);
         }
 
+        long longestBoundNanos() {
+            return Arrays.stream(boundsNanos).max().orElse(0);
+        }
+
+        private long boundNanos(Head request) {
+            return boundsNanos[request.end()];
+        }
+
+        private long tripNanos(Head request) {
+            return allowed.get(request.end()).tripNanos();
+        }
+
         /** Patience keeps a step back once at most. The times for two late votes come on top. */
-        private long waitNanos() {
+        private long waitNanos(RoundTrips.Allowed trips) {
             long patienceNanos = world.operator.plan().settings().patienceMs() * Clock.MILLISECOND;
             VoteTiming firstVote = new VoteTiming();
-            firstVote.echoed(roundTrips.nanos());
+            firstVote.echoed(trips.tripNanos());
             return patienceNanos == 0 ? 0 : patienceNanos + 2 * firstVote.lateNanos();
         }
 
@@ -151,10 +168,11 @@ final class WaitBound {
                     .filter(head -> !present.contains(head) && isUsed(head))
                     .toList();
             used.forEach(head -> uses.merge(nowNanos, seenNanos(head), Math::min));
-            uses.headMap(nowNanos - boundNanos).clear();
+            uses.headMap(nowNanos - longestBoundNanos()).clear();
             passed.keySet()
                     .removeIf(request -> !present.contains(request)
-                            || used.stream().anyMatch(head -> seenNanos(head) <= seenNanos(request) + boundNanos));
+                            || used.stream()
+                                    .anyMatch(head -> seenNanos(head) <= seenNanos(request) + boundNanos(request)));
             heads.keySet().retainAll(present);
             enabled.keySet().retainAll(present);
             stalled.keySet().retainAll(present);
@@ -209,11 +227,12 @@ final class WaitBound {
                 stalled.merge(request, closingNanos > 0 ? nowNanos - lastLookNanos : 0, Long::sum);
             }
             checkState(
-                    isCutOff() || closingNanos - stalled.getOrDefault(request, 0L) <= VERDICT_BOUNDS * boundNanos,
+                    isCutOff()
+                            || closingNanos - stalled.getOrDefault(request, 0L) <= VERDICT_BOUNDS * boundNanos(request),
                     "%s has had no verdict for %s times %s",
                     name(request),
                     VERDICT_BOUNDS,
-                    limit());
+                    limit(request));
             if (step(request.end(), others, state::certain, step -> isInTime(step, others))
                             .isEmpty()
                     || used.stream()
@@ -222,12 +241,12 @@ final class WaitBound {
                 return;
             }
             long waitedNanos = nowNanos - enabled.computeIfAbsent(request, _ -> nowNanos);
-            checkState(waitedNanos <= boundNanos, "%s has had a step for %s", name(request), limit());
+            checkState(waitedNanos <= boundNanos(request), "%s has had a step for %s", name(request), limit(request));
         }
 
         /** Whether it has no step without a stalled item, and that item may be its partner, or is all that may rule its step out. */
         private boolean awaitsDisk(Head request, List<Head> among) {
-            IntPredicate isStalled = end -> state.readingNanos(end) > roundTrips.nanos();
+            IntPredicate isStalled = end -> state.readingNanos(end) > tripNanos(request);
             List<Head> loaded =
                     among.stream().filter(head -> !isStalled.test(head.end())).toList();
             IntPredicate certain = isStalled.negate().and(state::certain);
@@ -268,7 +287,7 @@ final class WaitBound {
         private void checkNobodyPassed(Head used) {
             long oldestServedNanos = Collections.min(uses.values());
             List<Head> old = heads.keySet().stream()
-                    .filter(head -> head.end() != used.end() && seenNanos(head) < oldestServedNanos - boundNanos)
+                    .filter(head -> head.end() != used.end() && seenNanos(head) < oldestServedNanos - boundNanos(head))
                     .toList();
             List<Head> then = Stream.concat(Stream.of(used), old.stream()).toList();
             for (Head request : old) {
@@ -282,11 +301,11 @@ final class WaitBound {
                     // The first may have gone to an older request, whose shard has yet to save that.
                     long passedNanos = world.clock.nanos() - passed.computeIfAbsent(request, _ -> world.clock.nanos());
                     checkState(
-                            passedNanos <= roundTrips.nanos(),
+                            passedNanos <= tripNanos(request),
                             "%s went to younger requests than %s, after %s",
                             name(used),
                             name(request),
-                            limit());
+                            limit(request));
                 }
             }
         }
@@ -304,11 +323,11 @@ final class WaitBound {
                             ends.get(head.end()).kind(), ends.get(head.end()).name(), head.client(), head.position());
         }
 
-        private String limit() {
+        private String limit(Head request) {
             return "%d round trips of %d ms, at %d ms"
                     .formatted(
-                            roundTrips.bound(),
-                            roundTrips.nanos() / Clock.MILLISECOND,
+                            allowed.get(request.end()).trips(),
+                            tripNanos(request) / Clock.MILLISECOND,
                             world.clock.nanos() / Clock.MILLISECOND);
         }
     }

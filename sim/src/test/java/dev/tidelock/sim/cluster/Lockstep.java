@@ -195,6 +195,10 @@ final class Lockstep {
         this(Scenario.placed(connector, shards).plan(), UnaryOperator.identity());
     }
 
+    Lockstep(Plan plan) {
+        this(plan, UnaryOperator.identity());
+    }
+
     static Lockstep withPatience(long millis, String definition, String placement) {
         return new Lockstep(
                 Scenario.placed(Scenario.compile(definition), parse(placement))

@@ -108,21 +108,27 @@ class RingTest {
         assertThat(patient.completions()).isOne();
     }
 
-    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aStepAlongTwoWiresWaitsForNoOther() {
-        assertThatThrownBy(() -> assertThat(List.of(0, 1, 2, 3, 4)).allMatch(RingTest::isQuickBetweenNeighboursOf))
+        assertThat(List.of(0, 1, 2, 3, 4)).allMatch(middle -> isQuickBetweenNeighboursOf(middle, "sync"));
+    }
+
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void norInARingThatCannotBeAMesh() {
+        assertThatThrownBy(() -> assertThat(List.of(0, 1, 2, 3, 4))
+                        .allMatch(middle -> isQuickBetweenNeighboursOf(middle, "lossy")))
                 .isInstanceOf(AssertionError.class);
     }
 
-    private static boolean isQuickBetweenNeighboursOf(int middle) {
+    private static boolean isQuickBetweenNeighboursOf(int middle, String channel) {
         int size = 5;
         List<String> ports = new ArrayList<>();
         List<String> wires = new ArrayList<>();
         List<String> placement = new ArrayList<>();
         for (int shard = 0; shard < size; shard++) {
             ports.add("i%1$d, o%1$d".formatted(shard));
-            wires.add("sync(i%1$d, m%1$d) sync(m%1$d, o%2$d)".formatted(shard, (shard + 1) % size));
+            wires.add("%3$s(i%1$d, m%1$d) sync(m%1$d, o%2$d)".formatted(shard, (shard + 1) % size, channel));
             wires.add("filter<\"value < 0\">(m%1$d, o%1$d)".formatted(shard));
             placement.add("i%1$d=%2$d m%1$d=%1$d o%1$d=%1$d".formatted(shard, (shard + size - 1) % size));
         }

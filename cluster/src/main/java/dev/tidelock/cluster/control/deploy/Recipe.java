@@ -11,6 +11,7 @@ import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
+import dev.tidelock.compiler.place.Meshes;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Connector;
@@ -70,6 +71,9 @@ record Recipe(
             plan = Planner.plan(name, id, connector, slots.rules, slots.all(), home, deadLetters);
         } catch (PlanException e) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
+        }
+        if (edit.base().level() >= Meshes.LEVEL) {
+            plan = Meshes.whereTheyPay(plan);
         }
         slots.makeUsed(plan, edit);
         Definition definition = new Definition(connector, rules, plan.with(settings), intent);

@@ -16,23 +16,23 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The fragments below this one, as its children offer them, or a neighbour further down by a {@linkplain Shortcuts shortcut}. */
-final class Subtree {
+/** The other fragments that this one sees, as its neighbours offer them: its subtree, or its neighbourhood in a mesh. */
+final class Mirrors {
     private final Negotiation negotiation;
     private final Region region;
 
-    /** By neighbour, then by shard. While a fragment moves in the tree, two children may offer it. */
+    /** By neighbour, then by shard. Several neighbours may offer the same fragment. */
     private final Map<Integer, Map<Integer, Piece>> mirrors = new TreeMap<>();
 
     private Map<Integer, Piece> pieces;
 
-    Subtree(Negotiation negotiation) {
+    Mirrors(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
         this.pieces = Map.of(region.own.shard(), region.own);
     }
 
-    /** This fragment first, then one mirror of each fragment below it. */
+    /** This fragment first, then one mirror of each other. */
     Collection<Piece> pieces() {
         return pieces.values();
     }
@@ -78,13 +78,20 @@ final class Subtree {
                     negotiation.noteOffer(updated, end, loanChanged);
                 }
                 // A shortcut leaves out the fragments that may have used the end.
-                if (chosen != null && end.getBusy()) {
+                if (chosen != null && end.getBusy() && (chosen == mirror || !region.isMesh())) {
                     ((MirrorEnd) chosen.ends.get(end.getEnd())).noteBusy();
                 }
             }
         }
+        for (Messages.Bids bids : offer.getBidsList()) {
+            Piece bidder = offered.get(bids.getShard());
+            if (bidder != null) {
+                negotiation.noteBids(bidder, bids);
+            }
+        }
         for (int shard : offer.getHandingOverList()) {
-            if (offered.containsKey(shard)) {
+            // In a mesh, the news would go round if every way passed it on.
+            if (offered.containsKey(shard) && (!region.isMesh() || offered.get(shard) == piece(shard))) {
                 expectHandover(shard);
             }
         }
@@ -116,19 +123,14 @@ final class Subtree {
 
     private void choosePieces() {
         Collection<Piece> before = pieces();
-
-        pieces = new LinkedHashMap<>();
-        pieces.put(region.own.shard(), region.own);
-        mirrors.forEach((neighbour, offered) -> {
-            if (negotiation.tree.isChild(neighbour)) {
-                offered.forEach(pieces::putIfAbsent);
-            }
-        });
-        mirrors.forEach((neighbour, offered) -> {
-            if (!negotiation.tree.isChild(neighbour)) {
-                offered.values().forEach(this::preferIfShorter);
-            }
-        });
+        Map<Integer, Piece> chosen = new LinkedHashMap<>();
+        chosen.put(region.own.shard(), region.own);
+        negotiation.overlay.choose(mirrors, chosen);
+        if (region.isMesh() && chosen.equals(pieces)) {
+            // Only a spare way has come or gone.
+            return;
+        }
+        pieces = chosen;
         for (Piece piece : before) {
             if (piece(piece.shard()) != piece) {
                 negotiation.offers.withdraw(piece);
@@ -137,13 +139,5 @@ final class Subtree {
         }
         negotiation.offers.reportPieces();
         negotiation.notePieces(Set.copyOf(before));
-    }
-
-    private void preferIfShorter(Piece shortcut) {
-        Piece known = piece(shortcut.shard());
-        if (known != null && shortcut.route.size() < known.route.size()) {
-
-            pieces.put(shortcut.shard(), shortcut);
-        }
     }
 }

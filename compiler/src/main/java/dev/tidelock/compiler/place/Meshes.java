@@ -1,0 +1,128 @@
+package dev.tidelock.compiler.place;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Neighbourhood;
+import dev.tidelock.model.Primitive;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses the regions that negotiate as a <i>mesh</i>, and gives each of their fragments its {@link Neighbourhood}. The others keep a
+ * spanning tree. The figures behind the choice are in journal/meshes.md.
+ */
+public final class Meshes {
+    /** The level of formats from which servers know meshes. */
+    public static final int LEVEL = 3;
+
+    /** In a mesh, the fragments that compete for an end take turns of a round each. A tree's root serves any number at once. */
+    private static final int MOST_RIVALS = 5;
+
+    private Meshes() {}
+
+    /** Makes meshes of the regions whose fragments form a cycle, and compete for each end only a few at a time. */
+    public static Plan whereTheyPay(Plan plan) {
+        return of(plan, region -> hasCycle(region) && hasFewRivals(region));
+    }
+
+    /** Makes a mesh of every cut region that can be one. */
+    public static Plan wherePossible(Plan plan) {
+        return of(plan, region -> region.size() > 1);
+    }
+
+    private static Plan of(Plan plan, Predicate<List<Fragment>> wanted) {
+        Map<Integer, Map<Integer, Neighbourhood>> meshes = new HashMap<>();
+        plan.parts().stream()
+                .flatMap(part -> part.fragments().stream())
+                .filter(fragment -> !fragment.cuts().isEmpty())
+                .collect(Collectors.groupingBy(Fragment::region))
+                .forEach((id, region) -> {
+                    if (region.stream().allMatch(Meshes::hasOnlyLocalRules) && wanted.test(region)) {
+                        meshes.put(id, neighbourhoods(region));
+                    }
+                });
+        return meshes.isEmpty()
+                ? plan
+                : plan.withFragments(fragment -> fragment.in(
+                        meshes.getOrDefault(fragment.region(), Map.of()).get(fragment.shard())));
+    }
+
+    /**
+     * Each step of a mesh needs a source, whose home decides it, and may depend only on what it touches. Priorities can depend on the
+     * whole region, and only a join's own shard knows its room.
+     */
+    private static boolean hasOnlyLocalRules(Fragment fragment) {
+        return fragment.ends().stream().noneMatch(end -> end.lossy())
+                && fragment.atoms().stream().allMatch(atom -> switch (atom.primitive()) {
+                    case Primitive.Sync _,
+                            Primitive.SyncDrain _,
+                            Primitive.AsyncDrain _,
+                            Primitive.Filter _,
+                            Primitive.Transformer _,
+                            Primitive.Router _ -> true;
+                    case Primitive.InletCheck check -> !(check.buffer() instanceof Primitive.Join);
+                    default -> false;
+                });
+    }
+
+    /** The fragments are connected, so a tree would have one pair of neighbours fewer than fragments. */
+    private static boolean hasCycle(List<Fragment> region) {
+        long neighbours = region.stream()
+                .mapToLong(fragment ->
+                        fragment.cuts().stream().map(Cut::neighbour).distinct().count())
+                .sum();
+        return neighbours / 2 >= region.size();
+    }
+
+    /** Where most of the fragments that would decide steps want one end, its home may as well decide them all. */
+    private static boolean hasFewRivals(List<Fragment> region) {
+        Walks walks = new Walks(region);
+        Multiset<Walks.Vertex> rivals = HashMultiset.create();
+        int deciders = 0;
+        int most = 1;
+        for (int index = 0; index < region.size() && most <= MOST_RIVALS; index++) {
+            Walks.Reach reach = walks.ofSources(region.get(index).shard());
+            deciders += reach.crossings().isEmpty() ? 0 : 1;
+            for (Walks.Vertex end : reach.ends()) {
+                most = Math.max(most, rivals.add(end, 1) + 1);
+            }
+        }
+        return most <= Math.min(MOST_RIVALS, deciders / 2);
+    }
+
+    private static Map<Integer, Neighbourhood> neighbourhoods(List<Fragment> region) {
+        Walks walks = new Walks(region);
+        SetMultimap<Integer, Integer> seen = TreeMultimap.create();
+        Map<Integer, SetMultimap<Integer, Integer>> onward = new HashMap<>();
+        region.forEach(fragment -> onward.put(fragment.shard(), TreeMultimap.create()));
+        for (Fragment origin : region) {
+            int shard = origin.shard();
+            for (Walks.Crossing crossing : walks.ofWires(shard).crossings()) {
+                if (crossing.to() != shard) {
+                    seen.put(crossing.to(), shard);
+                    if (crossing.from() != shard) {
+                        onward.computeIfAbsent(crossing.from(), _ -> TreeMultimap.create())
+                                .put(crossing.to(), shard);
+                    }
+                }
+            }
+        }
+        Map<Integer, Neighbourhood> byShard = new HashMap<>();
+        onward.forEach((shard, ways) -> byShard.put(
+                shard,
+                new Neighbourhood(
+                        List.copyOf(seen.get(shard)),
+                        ways.asMap().entrySet().stream()
+                                .map(way -> new Neighbourhood.Onward(way.getKey(), List.copyOf(way.getValue())))
+                                .toList())));
+        return byShard;
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.place.Meshes;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.sim.cluster.Harbour.Figures;
+import dev.tidelock.sim.cluster.Harbour.Shape;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a ring or a grid of shards, a step costs only what lies near it. */
+class MeshTest {
+    private static final int SEEDS = Integer.getInteger("sim.seeds", 5000) / 50;
+
+    static Stream<List<Shape>> smallAndLarge() {
+        return Stream.of(
+                List.of(Shape.ring(12), Shape.ring(36)),
+                List.of(Shape.grid(4), Shape.grid(6)),
+                List.of(Shape.pairs(12), Shape.pairs(36)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("smallAndLarge")
+    void allAreServedAlikeAndAsSoonAtAnySize(List<Shape> shapes) {
+        Figures small = steadyFigures(shapes.getFirst(), 1, 4, 64);
+        Figures large = steadyFigures(shapes.getLast(), 1, 4, 64);
+
+        assertThat(List.of(small, large)).allMatch(figures -> figures.fairness() >= 0.7);
+        assertThat(large.medianMillis()).isLessThanOrEqualTo(small.medianMillis() * 5 / 4);
+        assertThat(large.bytesPerPut()).isLessThanOrEqualTo(small.bytesPerPut() * 5 / 4);
+    }
+
+    @Test
+    void manyClientsShareTheirRounds() {
+        assertThat(steadyFigures(Shape.ring(6), 32, 1, 256).medianMillis())
+                .isLessThan(2 * steadyFigures(Shape.ring(6), 1, 1, 256).medianMillis());
+    }
+
+    /** It may stop at any point of its turn, and the detector takes its time. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 14, 21})
+    void aPausedFragmentDelaysOnlyItsNeighbourhood(int laterMillis) {
+        Harbour ring = new Harbour(Shape.ring(12).plan(), 1, 4, 64);
+        var _ = ring.run(300 + laterMillis);
+
+        ring.cluster.host(0).paused = true;
+
+        for (int tenth = 0; tenth < 20; tenth++) {
+            int[] before = IntStream.range(0, 12).map(ring::completions).toArray();
+            var _ = ring.run(100);
+            assertThat(IntStream.rangeClosed(3, 9))
+                    .as("after %d ms", 100 * tenth)
+                    .allMatch(cell -> ring.completions(cell) > before[cell]);
+        }
+        int[] before = IntStream.range(0, 12).map(ring::completions).toArray();
+        ring.cluster.host(0).paused = false;
+        var _ = ring.run(1000);
+        assertThat(IntStream.range(0, 12)).allMatch(cell -> ring.completions(cell) > before[cell]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void writersThatHaveWaitedAreServedInTheirOrder(int takesAtOnce) {
+        Lockstep ring = new Lockstep(Shape.ring(6).plan());
+        ring.spread(4);
+        ring.open("out0").takeAll(100);
+        ring.open("out2").takeAll(100);
+        List<Integer> cells = List.of(0, 1, 0, 0, 1, 1, 0, 1);
+        for (int put = 0; put < cells.size(); put++) {
+            ring.open("in" + cells.get(put), "writer " + put).put(item(put));
+            ring.run(30);
+        }
+
+        Service reader = ring.open("out1");
+        ring.run(500, () -> reader.keepOpen(takesAtOnce));
+
+        assertThat(reader.taken)
+                .isEqualTo(
+                        IntStream.range(0, cells.size()).mapToObj(Service::item).toList());
+    }
+
+    @Test
+    void aNearWriterLeavesATakeToAnOlderFarOne() {
+        Lockstep ring = new Lockstep(Shape.ring(6).plan());
+        ring.spread(0, 1, 80);
+        ring.open("out0").takeAll(100);
+        ring.open("out2").takeAll(100);
+        Service far = ring.open("in0");
+        far.put(item(1));
+        ring.run(200);
+        ring.open("in1").put(item(2));
+        ring.run(10);
+
+        Service reader = ring.open("out1");
+        reader.take();
+        ring.run(300);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aRoundInDoubtIsSettledTheOtherWayRound() {
+        Lockstep ring = new Lockstep(Shape.ring(6).plan());
+        ring.open("out0").take();
+        Service reader = ring.open("out1");
+        reader.take();
+        ring.run(20);
+        Service writer = ring.open("in0");
+        ring.host(0).saveMillis = 20;
+        writer.put(item(1));
+        ring.run(15);
+
+        ring.spread(0, 1, 1_000_000);
+        ring.run(100);
+        assertThat(writer.completions()).isOne();
+        assertThat(reader.taken).isEmpty();
+
+        ring.run(2000);
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aStepTakesAnotherWayWhenTheShortestFails() {
+        Scenario diamond = Scenario.placed(
+                Scenario.compile("(in, out) { xrouter(in, a, b) sync(a, out) sync(b, c) sync(c, out) }"),
+                Map.of("in", 0, "a", 1, "b", 2, "c", 3, "out", 4));
+        Lockstep cluster = new Lockstep(Meshes.wherePossible(diamond.plan()));
+        cluster.host(1).paused = true;
+        cluster.run(2000);
+
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.open("in").put(item(1));
+        cluster.run(50);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aFragmentKnowsOnlyThoseThatItsStepsTouch() {
+        assertThat(fragments(Shape.ring(36).plan()))
+                .allSatisfy(fragment -> assertThat(fragment.neighbourhood())
+                        .isNotNull()
+                        .satisfies(near -> assertThat(near.shards())
+                                .containsExactlyInAnyOrder((fragment.shard() + 1) % 36, (fragment.shard() + 35) % 36)));
+    }
+
+    @Test
+    void aTreeIsKeptWithoutACycleOrWithManyRivals() {
+        Shape line = new Shape("line", 6, cell -> "sync(in#, out#)" + (cell < 5 ? " sync(in#, out+)" : ""));
+
+        assertThat(Stream.of(line, Shape.ring(3), Shape.wide(18, 8)).flatMap(shape -> fragments(shape.plan())))
+                .allMatch(fragment -> fragment.neighbourhood() == null);
+    }
+
+    @Test
+    void promisesHoldInRandomMeshes() {
+        Seeds seeds = Seeds.run(Simulation::runMesh, 0, SEEDS);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.totals().get("bids")).isPositive();
+    }
+
+    /** Rivals took each other's ends for ever, a take starved beside busy sources, and bids outlived their rounds. */
+    @ParameterizedTest
+    @ValueSource(longs = {80, 305, 744, 825})
+    void andWhereTheyOnceFailed(long seed) {
+        assertThat(Seeds.run(Simulation::runMesh, seed, 1).failures()).isEmpty();
+    }
+
+    private static Stream<Fragment> fragments(Plan plan) {
+        return plan.parts().stream().flatMap(part -> part.fragments().stream());
+    }
+
+    private static Figures steadyFigures(Shape shape, int clients, int window, int takes) {
+        Harbour harbour = new Harbour(shape.plan(), clients, window, takes);
+        var _ = harbour.run(300);
+        return harbour.run(3000);
+    }
+}
