@@ -77,8 +77,10 @@ public final class CommitProtocol {
                 participant.decided(round, notice.getPrefix(), notice.getParticipantTerm(), route.reversed());
             case ACKNOWLEDGEMENT -> coordinator.acknowledge(round, route.getFirst());
             case QUESTION -> coordinator.answer(round, route.reversed());
-            case RECOVERY -> coordinator.returnCopies(round, notice.getParticipantTerm(), route.reversed());
-            case COPIES -> participant.copiesReturned(round.shard(), notice.getParticipantTerm(), notice.getCopies());
+            case RECOVERY -> coordinator.returnCopies(round, notice);
+            case COPIES -> participant.copiesReturned(round.shard(), notice);
+            case BALLOT -> coordinator.ballotBox.receive(round, route.getFirst(), notice);
+            case BALLOTS_CLOSED -> participant.ballotsClosed(round, notice);
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown notice " + notice);
         }
     }

@@ -54,6 +54,8 @@ public final class Coordinator {
     private static final Comparator<Round> BY_NEXT_STEP = Comparator.comparingLong(
             round -> round.holds.get(round.committedHolds).stepId());
 
+    final BallotBox ballotBox;
+
     private final Region region;
     private final Context context;
     private final Topology topology;
@@ -93,6 +95,7 @@ public final class Coordinator {
         this.goOn = region::schedule;
         this.earlyVotes = new EarlyVotes(region, relay);
         this.decisions = new Decisions(region, topology, relay, earlyVotes, () -> pausing);
+        this.ballotBox = new BallotBox(region, topology, relay, earlyVotes, decisions);
         this.looks = new SecondLooks(region, topology, relay);
         this.context = region.context;
         this.precedence = new Precedence(context);
@@ -193,7 +196,7 @@ public final class Coordinator {
             }
         }
         precedence.noteStep(round, holds);
-        round.add(holds);
+        round.add(holds, ballotBox);
         round.mayRelyOnAbsence |= mayRelyOnAbsence;
         looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;
@@ -259,13 +262,19 @@ public final class Coordinator {
         }
     }
 
-    /** Answers a participant's new leader, and gives up the rounds that count on a vote which it will never hear of. */
-    void returnCopies(RoundId mark, long participantTerm, List<Integer> routeBack) {
+    /** Answers a participant's recovery, and gives up the rounds that count on a vote which it will never hear of. */
+    void returnCopies(RoundId mark, Messages.Notice recovery) {
         noteRemembered(mark);
         if (mark.term() <= region.part.self.term()) {
-            earlyVotes.fence(routeBack.getLast(), participantTerm);
+            int shard = recovery.getRoute(0);
+            earlyVotes.fence(shard, recovery.getParticipantTerm());
             undecided.values().forEach(this::dropFencedVotes);
-            earlyVotes.returnCopies(mark, participantTerm, routeBack);
+            if (ballotBox.recall(shard, recovery.getParticipantTerm(), recovery.getBallotNumber())) {
+                undecided.values().stream()
+                        .filter(round -> round.balloted.keySet().stream().anyMatch(piece -> piece.shard() == shard))
+                        .forEach(round -> cut(round, 0));
+            }
+            earlyVotes.returnCopies(mark, recovery);
         }
     }
 
@@ -391,8 +400,7 @@ public final class Coordinator {
     private void announce(Round round) {
         List<List<Integer>> routes = new ArrayList<>(round.shares.size());
         round.shares.forEach(piece -> routes.add(piece.route));
-        decisions.announce(
-                round.id, round.prefix, routes, round.mayDefer && !round.earlyParticipants.isEmpty() ? round.bytes : 0);
+        decisions.announce(round.id, round.prefix, routes, round.copyBytes());
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
         }
@@ -526,9 +534,9 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            relay.forward(round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies()));
+            relay.forward(round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies(), ballotBox));
             looks.closed(round);
-            if (round.shares.isEmpty()) {
+            if (round.yetToVote.isEmpty()) {
                 reconsider();
             }
             for (Piece piece : round.yetToVote) {

@@ -20,7 +20,8 @@ import java.util.function.BooleanSupplier;
  * fragment has logged it. An abort has no record: it is the answer for any round that is neither kept nor open.
  */
 final class Decisions {
-    private static final int DEFERRAL_LEVEL = 3;
+    /** From this level on, a copy may be all that there is of a share for longer than a commit takes. */
+    static final int COPYING_LEVEL = 3;
 
     /** A participant's next leader gets them in one message, and logs them in one record. */
     private static final long MOST_COPY_BYTES = 16L << 20;
@@ -68,7 +69,7 @@ final class Decisions {
 
     /** Whether participants may {@linkplain DeferredShares defer} another share. One that may not has them log and acknowledge all. */
     boolean hasRoomForCopies() {
-        return copyBytes < MOST_COPY_BYTES && region.part.budget.isAmple() && context.host.level() >= DEFERRAL_LEVEL;
+        return copyBytes < MOST_COPY_BYTES && region.part.budget.isAmple() && context.host.level() >= COPYING_LEVEL;
     }
 
     void announce(RoundId round, int prefix, List<List<Integer>> routes, long itemBytes) {

@@ -50,21 +50,31 @@ final class EarlyVotes {
     /** To be called after the round's commit is written, so that both are in one record. */
     void saveCopies(Round round, List<Hold> committed) {
         for (Piece piece : round.earlyParticipants.keySet()) {
-            List<Hold> planned = new ArrayList<>(committed.size());
-            for (Hold hold : committed) {
-                if (hold.end().piece == piece) {
-                    planned.add(hold);
-                }
-            }
-            ByteString binding = round.bindings.get(piece);
-            List<Effect.Held> copy =
-                    binding == null ? Runs.saved(planned) : Binding.decode(binding, Runs.singles(planned));
-            region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), copy));
+            region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), copy(round, piece, committed)));
         }
     }
 
+    private static List<Effect.Held> copy(Round round, Piece piece, List<Hold> committed) {
+        List<Effect.SavedHold> bound = round.balloted.getOrDefault(piece, List.of());
+        if (!bound.isEmpty()) {
+            return bound.stream()
+                    .filter(held -> held.step() < round.prefix)
+                    .map(Effect.Held.class::cast)
+                    .toList();
+        }
+        List<Hold> planned = new ArrayList<>(committed.size());
+        for (Hold hold : committed) {
+            if (hold.end().piece == piece) {
+                planned.add(hold);
+            }
+        }
+        ByteString binding = round.bindings.get(piece);
+        return binding == null ? Runs.saved(planned) : Binding.decode(binding, Runs.singles(planned));
+    }
+
     /** The answer waits for a commit, or a deposed leader could leave out what its successor has decided. */
-    void returnCopies(RoundId mark, long participantTerm, List<Integer> routeBack) {
+    void returnCopies(RoundId mark, Messages.Notice recovery) {
+        List<Integer> routeBack = recovery.getRouteList().reversed();
         int participant = routeBack.getLast();
 
         RecordWriter copies = new RecordWriter();
@@ -75,7 +85,8 @@ final class EarlyVotes {
                 .sorted(IN_ORDER)
                 .forEach(copies::write);
         Messages.Notice answer = Wire.notice(Messages.Notice.Kind.COPIES, mark)
-                .setParticipantTerm(participantTerm)
+                .setParticipantTerm(recovery.getParticipantTerm())
+                .setBallotNumber(recovery.getBallotNumber())
                 .setCopies(copies.finish())
                 .addAllRoute(routeBack)
                 .build();

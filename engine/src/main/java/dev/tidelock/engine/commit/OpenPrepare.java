@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The prepare of a {@link Round} that is still open: what it needs of each other fragment, and the items that their ends get. */
 final class OpenPrepare {
@@ -50,15 +51,17 @@ final class OpenPrepare {
         }
     }
 
-    Messages.Prepare close(RoundId round, boolean reliesOnBuffers, boolean traced, boolean mayDefer) {
+    /** @param terms adds what the coordinator has to say of a share beside its needs */
+    Messages.Prepare close(RoundId round, BiConsumer<Piece, Messages.Share.Builder> terms) {
         Messages.Prepare.Builder prepare = Messages.Prepare.newBuilder().setCargo(Cargo.encode(cargo));
-        shares.forEach((piece, share) -> prepare.addShares(Messages.Share.newBuilder()
-                .addAllRoute(piece.route)
-                .setReliesOnBuffers(reliesOnBuffers)
-                .setTraced(traced)
-                .setMayDefer(mayDefer)
-                .setNeedsAllItems(share.items.cardinality() == cargo.size())
-                .setNeeds(share.needs.build().toByteString())));
+        shares.forEach((piece, share) -> {
+            Messages.Share.Builder closed = Messages.Share.newBuilder()
+                    .addAllRoute(piece.route)
+                    .setNeedsAllItems(share.items.cardinality() == cargo.size())
+                    .setNeeds(share.needs.build().toByteString());
+            terms.accept(piece, closed);
+            prepare.addShares(closed);
+        });
         return prepare.setRound(Wire.round(round)).build();
     }
 

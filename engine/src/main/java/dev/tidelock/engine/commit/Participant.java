@@ -93,6 +93,7 @@ final class Participant {
     final DelayedShares delayedShares;
 
     private final DeferredShares deferred;
+    private final Ballots ballots;
     private final Region region;
     private final Context context;
     private final Topology topology;
@@ -112,7 +113,8 @@ final class Participant {
         this.region = region;
         this.context = region.context;
         this.deferred = new DeferredShares(region);
-        this.pledges = new Pledges(region, deferred::flowsAt);
+        this.ballots = new Ballots(region, topology, relay, this::isPledged, this::recover);
+        this.pledges = new Pledges(region, port -> deferred.flowsAt(port) || ballots.flowsAt(port), ballots::notePut);
         this.delayedShares = new DelayedShares(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
         this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
@@ -135,14 +137,22 @@ final class Participant {
             return;
         }
         Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), List.of()), region);
-        int prefix = recoveries.containsKey(round.shard())
+        boolean isBalloted = wanted.getBallotTerm() > 0;
+        if (isBalloted && !(wanted.getBallotTerm() == region.part.self.term() && ballots.areOpen())) {
+            // A recovery has it if it is committed.
+            return;
+        }
+        int prefix = !ballots.admits(round, wanted) || recoveries.containsKey(round.shard())
                 ? 0
                 : holdLongestPrefix(share, new Needs(region, topology, round, Cargo.decode(cargo)), needs);
+        if (isBalloted) {
+            keepBalloted(share, prefix == Round.WHOLE);
+            return;
+        }
         if (share.holds.isEmpty()) {
             vote(share, prefix, 0, votesLast);
             return;
         }
-        context.count(Counter.PREPARES);
         share.traced = wanted.getTraced();
         describeCompletions(share);
         share.look = share.sight.look(context.ticket());
@@ -150,9 +160,7 @@ final class Participant {
                 && share.binding == null
                 && deferred.suits(round, share.holds)
                 && pledges.covers(round, share.holds);
-        save(share, defers);
-        inDoubt.put(round, share);
-        ask.schedule();
+        keep(share, defers);
         Runnable earlyVote = () -> {
             context.count(Counter.EARLY_VOTES);
             vote(share, prefix, region.part.self.term(), votesLast);
@@ -166,6 +174,38 @@ final class Participant {
                     vote(share, prefix, 0, votesLast);
                 }
             });
+        }
+    }
+
+    /** It may be committed already, so no prefix will do. A put that has been withdrawn meanwhile gets its outcome from the copy. */
+    private void keepBalloted(Prepared share, boolean isWhole) {
+        if (isWhole) {
+            share.voted = true;
+            keep(share, false);
+            return;
+        }
+        share.holds.forEach(hold -> hold.end().release(hold, false));
+        if (share.binding != null) {
+            share.binding.release(0);
+        }
+        ballots.recall();
+    }
+
+    private void keep(Prepared share, boolean defers) {
+        context.count(Counter.PREPARES);
+        save(share, defers);
+        inDoubt.put(share.record.round(), share);
+        ballots.notePrepared(share.record.round(), share.holds);
+        ask.schedule();
+    }
+
+    private boolean isPledged(PortEnd port, Chain chain) {
+        return pledges.isSaved(port, chain);
+    }
+
+    void ballotsClosed(RoundId lastBalloted, Messages.Notice notice) {
+        if (notice.getParticipantTerm() == region.part.self.term()) {
+            ballots.closed(notice.getBallotNumber(), lastBalloted);
         }
     }
 
@@ -231,23 +271,30 @@ final class Participant {
     /** Takes up a pledge that an earlier leader made. */
     void recover(Effect.Pledge pledge) {
         recoveries
-                .computeIfAbsent(pledge.round().shard(), _ -> new PledgeRecovery(region, relay, pledge))
+                .computeIfAbsent(pledge.round().shard(), _ -> new PledgeRecovery(region, relay, pledge.round(), pledge.route()))
                 .add(pledge);
+        ask.schedule();
+    }
+
+    private void recover(PledgeRecovery ofBallots) {
+        recoveries.put(ofBallots.coordinator(), ofBallots);
+        ofBallots.askIfReady();
         ask.schedule();
     }
 
     /** A way to the coordinator may have opened. What is in doubt serves nobody, so it is not left until the next period. */
     void noteNewWay() {
+        ballots.noteNewWay();
         if (isInDoubt()) {
             askNow.schedule();
         }
     }
 
-    /** An answer to an earlier term may lack what that term's successor went on to vote for. */
-    void copiesReturned(int coordinator, long participantTerm, ByteString copies) {
-        PledgeRecovery recovery = participantTerm == region.part.self.term() ? recoveries.remove(coordinator) : null;
-        if (recovery != null) {
-            recovery.finish(copies);
+    void copiesReturned(int coordinator, Messages.Notice answer) {
+        PledgeRecovery recovery = recoveries.get(coordinator);
+        if (recovery != null && recovery.isAnsweredBy(answer)) {
+            recoveries.remove(coordinator);
+            recovery.finish(answer.getCopies());
         }
     }
 
@@ -263,6 +310,9 @@ final class Participant {
         }
         delayedShares.decided(round);
         if (share == null) {
+            if (prefix > 0 && region.part.store.isAboveMark(round)) {
+                ballots.recall();
+            }
             // The coordinator forgets its copy of a share once that is acknowledged.
             if (prefix == 0 || !recoveries.containsKey(round.shard())) {
                 acknowledge(round, prefix, routeBack);
@@ -419,7 +469,7 @@ final class Participant {
         if (!isDeferred) {
             acknowledge.run();
         }
-        if (share.inherited) {
+        if (share.inherited || (inDoubt.isEmpty() && !recoveries.isEmpty())) {
             recoveries.values().forEach(PledgeRecovery::askIfReady);
         }
         return true;

@@ -19,6 +19,7 @@ import java.util.List;
 /**
  * Brings back from one coordinator the shares that an earlier leader of this shard voted for under its {@link Pledges}, and
  * did not live to save. Until then the pledged ports are in doubt as a whole.
+ * A leader that recalls its own {@link Ballots} knows which clients they have, and only those are in doubt.
  */
 final class PledgeRecovery {
     private final Region region;
@@ -30,11 +31,33 @@ final class PledgeRecovery {
 
     private final List<PortEnd> ports = new ArrayList<>();
 
-    PledgeRecovery(Region region, Relay relay, Effect.Pledge first) {
+    // Only for ballots.
+    private List<ClientLane> lanes = List.of();
+    private long lastBallot;
+    private Runnable afterwards = () -> {};
+
+    /** @param round any of the coordinator's */
+    PledgeRecovery(Region region, Relay relay, RoundId round, List<Integer> route) {
         this.relay = relay;
         this.region = region;
-        this.route = first.route();
-        this.mark = requireNonNull(region.part.store.mark(first.round()));
+        this.route = route;
+        this.mark = requireNonNull(region.part.store.mark(round));
+    }
+
+    PledgeRecovery forBallots(long throughNumber, List<ClientLane> clients, Runnable then) {
+        lastBallot = throughNumber;
+        lanes = clients;
+        afterwards = then;
+        return this;
+    }
+
+    int coordinator() {
+        return mark.shard();
+    }
+
+    /** An answer to an earlier term or recall may lack what was voted for since. */
+    boolean isAnsweredBy(Messages.Notice answer) {
+        return answer.getParticipantTerm() == region.part.self.term() && answer.getBallotNumber() == lastBallot;
     }
 
     void add(Effect.Pledge pledge) {
@@ -46,10 +69,11 @@ final class PledgeRecovery {
 
     /** The shares that the log has came first, so they must be resolved first. */
     void askIfReady() {
-        if (ports.stream().noneMatch(port -> port.isHeld() || port.hasLanesAside())) {
+        if (ports.stream().noneMatch(port -> port.isHeld() || port.hasLanesAside())
+                && lanes.stream().noneMatch(ClientLane::isHeld)) {
             region.context.count(Counter.PLEDGE_RECOVERIES);
             relay.askCoordinator(
-                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.part.self.term()),
+                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.part.self.term()).setBallotNumber(lastBallot),
                     route);
         }
     }
@@ -63,6 +87,7 @@ final class PledgeRecovery {
             port.lanes().forEach(lane -> lane.sweep.schedule());
             port.changed();
         }
+        afterwards.run();
         region.part.noteActivity();
     }
 

@@ -3,6 +3,7 @@ package dev.tidelock.engine.commit;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -25,13 +27,13 @@ import java.util.function.Predicate;
  *
  * <p>So a pledge lasts only while a step is under way: while a round holds the port, which makes a later leader wait for that
  * coordinator anyway, or while a put is on its way to the coordinator that took the one before. It also lasts while a stream
- * of {@link DeferredShares} flows.
+ * of {@link DeferredShares} or {@link Ballots} flows.
  */
 final class Pledges {
     /** A stalled log must not leave the coordinator with more copies than one message can bring back. */
     private static final long UNSAVED_BYTES = 4L << 20;
 
-    private static final int BYTES_PER_HOLD = 64;
+    static final int BYTES_PER_HOLD = 64;
 
     /** A put that no round has asked for after one to two such periods is not in a step. */
     private static final long PUT_PERIOD_MILLIS = 25;
@@ -72,18 +74,19 @@ final class Pledges {
             }
         }
 
-        void expectRound() {
+        void expectRound(ClientLane lane) {
             fresh |= !standing.contains(this);
             make();
+            onPut.accept(lane);
         }
 
         boolean hasRound() {
             return port.isHeld() && chain.equals(port.owner);
         }
 
-        /** Its end follows its shares in the log, so it needs nobody's consent. */
+        /** Its end follows its shares in the log, so it needs nobody's consent. But a ballot's shares may be yet to come. */
         void end() {
-            if (standing.remove(this)) {
+            if (!port.hasBallots() && standing.remove(this)) {
                 endedInRecord = context.openRecord();
                 region.part.write(new Effect.Unpledge(port.store.index()));
             }
@@ -96,6 +99,7 @@ final class Pledges {
     private final Region region;
     private final Context context;
     private final Predicate<LiveEnd> flowsAt;
+    private final Consumer<ClientLane> onPut;
     private final Map<LiveEnd, Pledge> latest = new HashMap<>(0);
     private final Set<Pledge> standing = new LinkedHashSet<>(0);
     private final List<PendingVote> pending = new ArrayList<>(0);
@@ -103,8 +107,12 @@ final class Pledges {
     private final Chore recheck;
     private long unsavedBytes;
 
-    /** @param flowsAt whether a port has a stream of {@link DeferredShares} */
-    Pledges(Region region, Predicate<LiveEnd> flowsAt) {
+    /**
+     * @param flowsAt whether a port has a stream of {@link DeferredShares} or {@link Ballots}
+     * @param onPut hears of each put at a port that is pledged
+     */
+    Pledges(Region region, Predicate<LiveEnd> flowsAt, Consumer<ClientLane> onPut) {
+        this.onPut = onPut;
         this.flowsAt = flowsAt;
         this.region = region;
         this.context = region.context;
@@ -141,11 +149,13 @@ final class Pledges {
 
     /** Whether a share at one port could be voted for now, with nothing more in the log. */
     boolean covers(RoundId round, List<Hold> holds) {
-        Pledge pledge = latest.get(holds.getFirst().end());
-        return pledge != null
-                && pledge.chain.equals(Chain.of(round))
-                && pledge.isSaved()
-                && areKnownToCoordinator(holds);
+        return isSaved(holds.getFirst().end(), Chain.of(round)) && areKnownToCoordinator(holds);
+    }
+
+    /** Whether the log has the port's pledge to that chain, and all the port's own changes. */
+    boolean isSaved(LiveEnd port, Chain chain) {
+        Pledge pledge = latest.get(port);
+        return pledge != null && pledge.chain.equals(chain) && pledge.isSaved();
     }
 
     /** A share has just been resolved. The pledges that nothing else needs end in the same record. */
@@ -205,9 +215,12 @@ final class Pledges {
     }
 
     private void review() {
+        if (!region.part.isAlive()) {
+            return;
+        }
         pending.removeIf(this::tryToVote);
         for (Pledge pledge : List.copyOf(standing)) {
-            if (!pledge.fresh && !pledge.hasRound() && !flowsAt.test(pledge.port)) {
+            if (!pledge.fresh && !pledge.hasRound() && !pledge.port.hasBallots() && !flowsAt.test(pledge.port)) {
                 pledge.end();
                 pledge.port.onPut = null;
             }

@@ -42,7 +42,10 @@ final class Relay {
                 way = Links.commonWay(way, wayAhead(share.getRouteList()));
             }
             Messages.Prepare behind = shares.size() == prepare.getSharesCount() ? prepare : narrow(prepare, shares);
-            region.sendAlong(way, Messages.Message.newBuilder().setPrepare(behind), Urgency.NOW);
+            // A share that needs no vote goes with its decision.
+            boolean awaitsVote = shares.size() > 1 || shares.getFirst().getBallotTerm() == 0;
+            region.sendAlong(
+                    way, Messages.Message.newBuilder().setPrepare(behind), awaitsVote ? Urgency.NOW : Urgency.EVENTUALLY);
         }
     }
 
@@ -68,11 +71,14 @@ final class Relay {
 
     /** @param mayWait whether a frame will soon leave the same way. News of a short run never waits for it. */
     void send(Messages.Notice notice, boolean mayWait) {
+        send(notice, mayWait && notice.getPrefix() == Round.WHOLE ? Urgency.SOON : Urgency.NOW);
+    }
+
+    void send(Messages.Notice notice, Urgency urgency) {
         boolean whole = notice.getPrefix() == Round.WHOLE;
         List<Integer> ahead = wayAhead(notice.getRouteList());
         // News of a short run must not overtake the offers that say what it left behind, so every fragment reads it.
         List<Integer> way = whole || notice.getKind() == Messages.Notice.Kind.QUESTION ? ahead : ahead.subList(0, 1);
-        Urgency urgency = mayWait && whole ? Urgency.SOON : Urgency.NOW;
         region.context.closing.add(
                 () -> region.sendAlong(way, Messages.Message.newBuilder().setNotice(notice), urgency));
     }

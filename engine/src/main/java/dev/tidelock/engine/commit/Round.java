@@ -13,6 +13,7 @@ import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Value;
@@ -76,6 +77,9 @@ public final class Round {
 
     /** For those of them that have folds, the encoded {@link Binding}. */
     final Map<Piece, ByteString> bindings = new HashMap<>(0);
+
+    /** The fragments whose {@link Ballots} cover their shares. For those that have folds, the holds as their logs would have them. */
+    final Map<Piece, List<Effect.SavedHold>> balloted = new HashMap<>(0);
 
     /** While it is traced: the ends that fragments with folds use for the needs that have yet to commit. */
     final Map<Piece, Iterator<Messages.Notice.Names>> usedNames = new HashMap<>(0);
@@ -153,6 +157,12 @@ public final class Round {
         return !expectedRoom.isEmpty()
                 && expectedRoom.entrySet().stream()
                         .anyMatch(need -> need.getKey().free < need.getValue() + owed.getOrDefault(need.getKey(), 0));
+    }
+
+    /** Of what its participants may be slow to log. */
+    long copyBytes() {
+        return (mayDefer && !earlyParticipants.isEmpty() ? bytes : 0)
+                + (balloted.isEmpty() ? 0 : (long) Pledges.BYTES_PER_HOLD * singleHolds);
     }
 
     /** Of the values for other shards' ends and for this one's. */
@@ -276,16 +286,17 @@ public final class Round {
     }
 
     /** A step is judged on the state before it, and may both use an end and rely on it. */
-    void add(List<Hold> step) {
-        step.forEach(this::add);
+    void add(List<Hold> step, BallotBox ballots) {
+        step.forEach(hold -> add(hold, ballots));
         step.forEach(hold -> hold.end().acquire(hold, Chain.of(id), id.number()));
     }
 
-    private void add(Hold hold) {
+    private void add(Hold hold, BallotBox ballots) {
         LiveEnd end = hold.end();
         if (!end.piece.isOwn()) {
-
-            shares.add(end.piece);
+            if (shares.add(end.piece) || balloted.containsKey(end.piece)) {
+                ballots.count(this, hold);
+            }
             requireNonNull(prepare).add(hold);
             bytes = prepare.itemBytes();
         } else if (!end.kind().source()) {
@@ -302,7 +313,7 @@ public final class Round {
         singleHolds += hold.steps();
     }
 
-    Messages.Prepare close(boolean reliesOnBuffers, boolean traced, boolean mayKeep) {
+    Messages.Prepare close(boolean reliesOnBuffers, boolean traced, boolean mayKeep, BallotBox ballots) {
         mayDefer = mayKeep && bytes > 0;
         open = false;
         if (!expectedRoom.isEmpty()) {
@@ -311,7 +322,10 @@ public final class Round {
         yetToVote.addAll(shares);
         long voteNanos = VoteTiming.usualNanos(shares);
         sinks.forEach(sink -> sink.voteNanos = voteNanos);
-        Messages.Prepare closed = requireNonNull(prepare).close(id, reliesOnBuffers, traced, mayDefer);
+        Messages.Prepare closed = requireNonNull(prepare).close(id, (piece, share) -> {
+            share.setReliesOnBuffers(reliesOnBuffers).setTraced(traced).setMayDefer(mayDefer);
+            ballots.sign(this, piece, share);
+        });
         // The round lives on until its decision, and the collector would copy all this meanwhile.
         prepare = null;
         return closed;

@@ -57,6 +57,11 @@ public abstract class Fold extends LiveEnd {
         return Stream.empty();
     }
 
+    /** The lane that offers all of that client's puts unchanged, if there is one. */
+    public @Nullable Lane standInFor(Lane client) {
+        return null;
+    }
+
     /** That lane has been erased. */
     public abstract void forget(Lane client);
 

@@ -17,6 +17,9 @@ public abstract class Lane {
     public final int id;
     public long cursor = Long.MIN_VALUE;
 
+    /** The index after the last that a step has used, unless its round came to nothing. */
+    public long usedLimit = Long.MIN_VALUE;
+
     // Kept by the end: the list of its lanes that have something free, longest waiting first.
     public long since;
 
@@ -215,6 +218,7 @@ public abstract class Lane {
             end.unlist(this);
         }
         cursor = use.lastIndex() + 1;
+        usedLimit = cursor;
         end.history.advances += use.steps();
         recount();
         if (isFree()) {
@@ -226,6 +230,7 @@ public abstract class Lane {
     public void rewind() {
         boolean wasHeld = isHeld();
         cursor = position();
+        usedLimit = Long.MIN_VALUE;
         refresh();
         if (wasHeld && isFree() && position() == positionBeforeHolds) {
             end.unlist(this);

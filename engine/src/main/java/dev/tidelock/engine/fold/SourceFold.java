@@ -85,6 +85,11 @@ final class SourceFold extends Fold {
     }
 
     @Override
+    public @Nullable Lane standInFor(Lane client) {
+        return ways.containsKey(client.end.index) ? null : lanes.of(client);
+    }
+
+    @Override
     public void forget(Lane client) {
         lanes.forget(client);
     }

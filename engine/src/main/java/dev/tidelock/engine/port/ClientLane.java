@@ -9,6 +9,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Stamped;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,16 @@ public final class ClientLane extends Lane {
 
     /** Whether it is {@linkplain PortEnd#setHeldLanesAside set aside}, and so offers nothing until those rounds end. */
     boolean aside;
+
+    /** How many open ballots have its puts, and whether those are recalled. It then offers nothing. */
+    private int ballots;
+
+    private boolean recalled;
+
+    /** The puts below these seqs have been on a ballot, and on one that has been closed. */
+    private long castLimit;
+
+    private long closedLimit;
 
     ClientLane(PortEnd port, Ledger ledger) {
         super(port, ledger.lane());
@@ -187,7 +199,7 @@ public final class ClientLane extends Lane {
 
     @Override
     public long limit() {
-        return aside || isAtLimit() ? position() : Math.max(waiting.limit(), position());
+        return aside || recalled || isAtLimit() ? position() : Math.max(waiting.limit(), position());
     }
 
     @Override
@@ -294,7 +306,7 @@ public final class ClientLane extends Lane {
         refresh();
         part.noteActivity();
         if (ofPut && port.onPut != null && part.isRunning()) {
-            port.onPut.run();
+            port.onPut.accept(this);
         }
     }
 
@@ -307,6 +319,68 @@ public final class ClientLane extends Lane {
                 }
             });
         }
+    }
+
+    public long firstForBallot() {
+        return Math.max(cursor, castLimit);
+    }
+
+    /**
+     * Lets a coordinator use the next puts without asking, and gives their fingerprints. The lane is in doubt until it {@linkplain
+     * #leaveBallot leaves} that ballot. So it stops at a put with a timeout, and gives none while an earlier ballot's puts wait unused.
+     *
+     * @return the seq after the last
+     */
+    public long enterBallot(Chain chain, int mostPuts, LongConsumer fingerprints) {
+        long first = firstForBallot();
+        long limit = cursor < closedLimit ? first : Math.min(limit(), first + mostPuts);
+        long seq = first;
+        for (Request put; seq < limit && (put = waiting.own(seq)).isPatient(); seq++) {
+            fingerprints.accept(put.fingerprint);
+        }
+        if (seq > first) {
+            castLimit = seq;
+            if (ballots++ == 0) {
+                port.lanesOnBallots++;
+                port.countLiveBallots(1, chain);
+            }
+        }
+        return seq;
+    }
+
+    /** Lets the port's other clients go on, while it is found out what became of this one's ballots. */
+    public void recallBallots() {
+        recalled = true;
+        refresh();
+        port.countLiveBallots(-1, null);
+    }
+
+    /** @param limit what {@link #enterBallot} returned */
+    public void leaveBallot(long limit) {
+        closedLimit = limit;
+        if (--ballots > 0) {
+            return;
+        }
+        port.lanesOnBallots--;
+        if (recalled) {
+            recalled = false;
+            refresh();
+        } else {
+            port.countLiveBallots(-1, null);
+        }
+        if (!isHeld()) {
+            sweep.schedule();
+        }
+    }
+
+    /** Whether a round that may yet be heard of has, or may take, its first unsettled operation. */
+    boolean awaitsDecision() {
+        return (isHeld() || ballots > 0) && !aside && !recalled;
+    }
+
+    /** Whether a round may yet settle that unsettled operation. */
+    boolean mayBeInRound(long seq) {
+        return port.recovering || seq < cursor || (ballots > 0 && seq < castLimit);
     }
 
     /** Notes an operation that a prepared round in the log holds. */
@@ -349,7 +423,7 @@ public final class ClientLane extends Lane {
     }
 
     private boolean awaitsRound() {
-        return isHeld() || port.recovering;
+        return isHeld() || port.recovering || ballots > 0;
     }
 
     /** The operation was settled under an earlier leader, so a repeat with another value is a conflict. */
@@ -390,7 +464,7 @@ public final class ClientLane extends Lane {
 
     /** Runs the work now, or as soon as no round may yet settle this operation. */
     void whenDecided(long seq, Runnable work) {
-        if (seq >= position() && (port.recovering || seq < cursor)) {
+        if (seq >= position() && mayBeInRound(seq)) {
             onceReleased.add(() -> whenDecided(seq, work));
         } else {
             work.run();

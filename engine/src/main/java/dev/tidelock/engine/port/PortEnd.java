@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,13 @@ public final class PortEnd extends OwnEnd {
     final long beganNanos = region.context.nowNanos;
 
     /** Told of each put that begins to wait. */
-    public @Nullable Runnable onPut;
+    public @Nullable Consumer<ClientLane> onPut;
+
+    /** Its clients that have puts on ballots, and those of them whose ballots are not recalled. See {@link ClientLane#enterBallot}. */
+    int lanesOnBallots;
+
+    private int lanesOnLiveBallots;
+    private @Nullable Chain ballotChain;
 
     public final TakeWatchers takeWatchers = new TakeWatchers(definition.name());
 
@@ -311,6 +318,26 @@ public final class PortEnd extends OwnEnd {
     @Override
     public @Nullable ClientLane lane(int id) {
         return lanes.get(id);
+    }
+
+    /** Whether a later leader would have to ask a coordinator what has become of some of its puts. */
+    public boolean hasBallots() {
+        return lanesOnBallots > 0;
+    }
+
+    /** Ballots keep the port for their chain, as its rounds would. */
+    void countLiveBallots(int moreLanes, @Nullable Chain chain) {
+        lanesOnLiveBallots += moreLanes;
+        ballotChain = moreLanes > 0 ? chain : ballotChain;
+        if (lanesOnLiveBallots == 0) {
+            ballotChain = null;
+            changed();
+        }
+    }
+
+    @Override
+    public @Nullable Chain knownOwner() {
+        return owner == null ? ballotChain : owner;
     }
 
     @Override

@@ -189,6 +189,11 @@ final class Request {
         return Session.NO_TIMEOUT;
     }
 
+    /** Whether nobody waits to hear that it is refused. */
+    boolean isPatient() {
+        return timeouts.isEmpty() && !expired;
+    }
+
     /** Until the first of its timeouts passes. */
     long nanosLeft(long nowNanos) {
         long least = Long.MAX_VALUE;

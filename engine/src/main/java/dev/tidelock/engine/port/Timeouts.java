@@ -184,9 +184,9 @@ final class Timeouts {
 
     /** Whether the closing requests wait only for fragments that can be heard. */
     private boolean isAnswerComing() {
-        Chain owner = lane.port.owner;
+        Chain owner = lane.port.knownOwner();
         return lane.isInDoubt()
-                ? lane.isHeld() && !lane.aside && owner != null && lane.port.region.reaches(owner.shard())
+                ? lane.awaitsDecision() && owner != null && lane.port.region.reaches(owner.shard())
                 : lane.kept.hasRoomForTimeout()
                         && !lane.kept.isOverLimit()
                         && !lane.port.region.isOverdue()
@@ -392,7 +392,7 @@ final class Timeouts {
         if (isBehindGap(request.seq)) {
             return "an earlier seq has not arrived";
         }
-        if (request.seq < lane.cursor || lane.port.recovering) {
+        if (lane.mayBeInRound(request.seq)) {
             return "its step is in doubt";
         }
         if (lane.part.isPaused()) {

@@ -106,6 +106,12 @@ final class Leader implements Engine {
     @Override
     public Turn turn(long nowNanos) {
         work(nowNanos);
+        context.reporting.drain();
+        if (context.firing.hasWork() && !context.firing.isBehind()) {
+            // A round that needs no vote is decided in time for this record.
+            context.firing.run();
+            context.sweeping.drain();
+        }
         List<Turn.Frame> frames = speak(nowNanos);
         return context.recordDueNanos() <= nowNanos
                 ? new TurnResult(frames, context.journal.finishRecord(), context.takeAfterCommit())

@@ -94,7 +94,7 @@ public final class Firing {
         return behind;
     }
 
-    boolean hasWork() {
+    public boolean hasWork() {
         return !(quiet.isEmpty() && busy.isEmpty());
     }
 

@@ -27,6 +27,8 @@ final class Moments {
         EARLY_VOTE("participant", "coordinator"),
         RECOVERY("participant", "coordinator"),
         COPIES("coordinator", "participant"),
+        BALLOT("participant", "coordinator"),
+        BALLOTS_CLOSED("coordinator", "participant"),
         ITEMS("writing half", "reading half"),
         CREDIT("reading half", "writing half"),
         TRANSFER("source", "target"),
@@ -83,7 +85,7 @@ final class Moments {
         for (Talk talk : Talk.values()) {
             for (boolean sending : List.of(true, false)) {
                 all.add(talk.moment(sending, false));
-                all.add(talk.moment(sending, talk.compareTo(Talk.ITEMS) < 0));
+                all.add(talk.moment(sending, talk.compareTo(Talk.BALLOT) < 0));
             }
         }
         for (Fate fate : Fate.values()) {
