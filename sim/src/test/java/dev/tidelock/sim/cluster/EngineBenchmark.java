@@ -31,13 +31,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a put costs real engines on one thread, with no network, disk or Raft. {@code benchmarks/engine} runs it. Each tick, one writer
- * sends a batch, and each shard takes a turn and saves it.
+ * What a put costs real engines on one thread, with no network, disk or Raft. {@code benchmarks/engine} runs it. Each tick, some writers
+ * send a batch each, and each shard takes a turn and saves it.
  */
 final class EngineBenchmark {
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final int LAPS = Integer.getInteger("laps", 20);
     private static final int CLIENTS = Integer.getInteger("clients", 1);
+    private static final int WRITERS = Integer.getInteger("writers", 1);
     private static final int PUTS_IN_A_LAP = 50_000;
     private static final int OPEN_TAKES = 4096;
     private static final List<ByteString> ITEMS = IntStream.of(2, 6, 9, 14, 18, 21, 27, 30, 33)
@@ -117,7 +118,9 @@ final class EngineBenchmark {
             items.forEach(Value::fingerprint);
             Peer writer = writers.get(random.nextInt(writers.size()));
             measure(Phase.REQUESTS, () -> writer.put(items));
-            tick();
+            if (puts / batch % WRITERS == 0) {
+                tick();
+            }
         }
         while (writers.stream().anyMatch(writer -> writer.completed < writer.sent)) {
             tick();
