@@ -139,6 +139,33 @@ record Scenario(Connector connector, Plan plan) {
                     compile("(a, b, x, y) { sync(a, m) sync(b, m) sync(m, h) sync(h, n) sync(n, x) sync(n, y) }"),
                     Map.of("a", 1, "b", 1, "m", 1, "h", 0, "n", 2, "x", 2, "y", 2)));
 
+    /** Writers on shards of their own, whose puts go on ballots. Some are folded, some meet filters, and some rounds need a vote too. */
+    private static final List<Scenario> GATES = List.of(
+            placed(compile("(a, b, out) { sync(a, out) sync(b, out) }"), Map.of("a", 1, "b", 2, "out", 0)),
+            placed(
+                    compile("(a, b, c, d, out) { sync(a, l) sync(b, l) sync(c, r) sync(d, r) sync(l, out) sync(r, out) }"),
+                    Map.of("a", 1, "b", 1, "l", 1, "c", 2, "d", 2, "r", 2, "out", 0)),
+            placed(
+                    compile("(a, b, c, out) { filter<\"value % 3 == 0\">(a, l) filter<\"value % 3 == 1\">(a, l) sync(b, l)"
+                            + " sync(l, out) sync(c, out) }"),
+                    Map.of("a", 1, "b", 1, "l", 1, "c", 2, "out", 0)),
+            placed(
+                    compile("(a, b, c, out) { filter<\"value % 3 > 0\">(a, l) sync(b, l) sync(l, out) sync(c, out) }"),
+                    Map.of("a", 1, "b", 1, "l", 1, "c", 2, "out", 0)),
+            placed(
+                    compile("(a, b, x, y) { sync(a, m) sync(b, m) sync(m, x) sync(m, y) }"),
+                    Map.of("a", 1, "b", 2, "m", 0, "x", 0, "y", 4)),
+            placed(
+                    compile("(a, b, x, y) { sync(a, m) sync(b, n) syncdrain(m, n) sync(m, x) fifo<4>(n, y) }"),
+                    Map.of("a", 1, "b", 2, "m", 0, "n", 0, "x", 0, "y", 0)),
+            placed(
+                    compile("(a, b, x, y) { sync(a, m) sync(b, m) filter<\"value % 2 == 0\">(m, x) lossy(m, y) }"),
+                    Map.of("a", 1, "b", 2, "m", 0, "x", 0, "y", 0)));
+
+    static Scenario drawGate(SplittableRandom random) {
+        return GATES.get(random.nextInt(GATES.size()));
+    }
+
     static Scenario drawStraight(SplittableRandom random) {
         return STRAIGHT.get(random.nextInt(STRAIGHT.size()));
     }
@@ -238,7 +265,7 @@ record Scenario(Connector connector, Plan plan) {
 
     /** Whether it is meant for early votes. A pledge lasts only while rounds overlap, so those need a steady load. */
     boolean isStream() {
-        return unrecorded().equals(STREAM);
+        return GATES.stream().anyMatch(gate -> gate.connector.equals(connector)) || unrecorded().equals(STREAM);
     }
 
     /** Whether it is meant for runs, which need several requests of one client at a time. */

@@ -288,6 +288,20 @@ public final class Simulation {
         return run(seed, Pace.ERRATIC, Scenario::drawStraight, simulation -> simulation.runWithFaults(() -> {}));
     }
 
+    /** On streams of puts across a cut, which go on ballots. Of eight seeds, one is timed, one has clients that poll, and two have restores. */
+    public static Summary runGates(long seed) {
+        if (seed % 8 == 1) {
+            return runTimed(seed, Scenario::drawGate, 0);
+        }
+        return run(seed, Pace.ERRATIC, Scenario::drawGate, simulation -> {
+            if (seed % 8 != 2) {
+                return simulation.runWithRestores(seed);
+            }
+            simulation.issueWave();
+            return simulation.runWithPolls(true);
+        });
+    }
+
     /** A short run of a random connector that is cut at random, with no fault but the clients' own. */
     public static Summary runCalm(long seed) {
         return run(seed, Pace.ERRATIC, Scenario::drawCut, Simulation::runWithoutFaults);
