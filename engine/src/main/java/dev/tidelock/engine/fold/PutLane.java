@@ -190,7 +190,9 @@ final class PutLane extends Lane {
     private void forgetSettled() {
         long unsettled = indexOf(client.position());
         countResults(passed.start(), unsettled, -1);
-        passed.dropBefore(unsettled);
+        // A put that was used on a ballot may be settled after it has left this lane. Its index is spent in the mirror.
+        boolean hasSkipped = way == null && client.offered >= judgedFrom && client.position() > client.offered;
+        passed.dropBefore(unsettled + (hasSkipped ? client.position() - client.offered : 0));
         if (!refusals.isEmpty()) {
             refusals.headMap(client.position()).clear();
         }

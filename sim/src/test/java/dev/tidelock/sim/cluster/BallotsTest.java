@@ -1,0 +1,166 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stream's puts are voted for as they are offered. */
+class BallotsTest {
+    private static final int HUB = 0;
+    private static final int WRITERS = 1;
+    private static final int ONE_WAY_MILLIS = 10;
+    private static final String MERGER = "(a, b, c, out) { sync(a, m) sync(b, m) sync(m, out) sync(c, out) }";
+
+    /** The ports `a` and `b` fold if they share a shard. */
+    private static final String FOLDED = "a=1 b=1 m=1 c=2 out=0";
+
+    private static final String OPEN = "a=1 b=3 m=0 c=2 out=0";
+
+    private Lockstep cluster = new Lockstep(MERGER, OPEN);
+    private Service writer = cluster.open("a", "writer");
+    private Service reader = cluster.open("out");
+    private int sent;
+
+    @ParameterizedTest
+    @ValueSource(strings = {OPEN, FOLDED})
+    void aPutOfAStreamCrossesTheCutTwiceAndALonePutFourTimes(String placement) {
+        deploy(placement);
+        assertThat(millisForAPut()).isGreaterThan(4 * ONE_WAY_MILLIS);
+
+        stream(200);
+
+        assertThat(millisForAPut()).isLessThan(3 * ONE_WAY_MILLIS);
+    }
+
+    @Test
+    void beforeTheThirdLevelNoneIsCast() {
+        deploy(OPEN);
+        cluster.host(WRITERS).machine.level = 2;
+
+        stream(200);
+
+        assertThat(cluster.count("ballots")).isZero();
+    }
+
+    @Test
+    void aPutWithATimeoutIsRefusedThoughItsCoordinatorIsOutOfReach() {
+        deploy(OPEN);
+        Service poller = cluster.open("a", "poller");
+        stream(200);
+        cluster.host(HUB).paused = true;
+
+        poller.poll(50);
+        stream(2000);
+
+        assertThat(poller.hears()).endsWith("1 refused");
+    }
+
+    @Test
+    void aTakeThatComesAfterTheWritersAreCutOffGetsNothing() {
+        deploy(OPEN);
+        stream(200);
+        cluster.run(100);
+        reader.session.cancel();
+        cluster.run(5);
+        writer.put(Service.item(sent++));
+        long ballots = cluster.count("ballots");
+        cluster.run(1);
+        assertThat(cluster.count("ballots")).isEqualTo(ballots + 1);
+        cluster.run(ONE_WAY_MILLIS + 2);
+        cluster.host(WRITERS).paused = true;
+
+        Service late = cluster.open("out", "late");
+        late.take();
+        cluster.run(1000);
+
+        assertThat(late.taken).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {OPEN, FOLDED})
+    void putsThatAreWithdrawnAfterTheirBallotHaveTheirOutcomes(String placement) {
+        deploy(placement);
+        stream(200);
+
+        writer.session.close();
+
+        repeatAndGoOn();
+        assertThat(cluster.count("recalled_ballots")).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {OPEN, FOLDED})
+    void soHaveThoseOfALeaderThatFell(String placement) {
+        deploy(placement);
+        stream(200);
+
+        cluster.elect(WRITERS);
+
+        repeatAndGoOn();
+        assertThat(cluster.count("recovered_copies")).isPositive();
+    }
+
+    @Test
+    void aPortNeedsNoCoordinatorSoonAfterItsStreamHasEnded() {
+        deploy(OPEN);
+        stream(200);
+        cluster.run(300);
+        cluster.host(HUB).paused = true;
+        cluster.elect(WRITERS);
+
+        Service poller = cluster.open("a", "poller");
+        cluster.run(10);
+        poller.poll(0);
+        cluster.run(3000);
+
+        assertThat(poller.hears()).endsWith("1 refused");
+    }
+
+    @Test
+    void promisesHoldUnderFaults() {
+        Seeds seeds = Seeds.run(Simulation::runGates, 1, Long.getLong("sim.seeds", 5000) / 20);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.totals().get("balloted_shares")).isPositive();
+        assertThat(seeds.totals().get("recalled_ballots")).isPositive();
+    }
+
+    private void deploy(String placement) {
+        cluster = new Lockstep(MERGER, placement);
+        cluster.spread(2 * ONE_WAY_MILLIS);
+        writer = cluster.open("a", "writer");
+        reader = cluster.open("out");
+        reader.takeAll(10_000);
+        cluster.run(200);
+    }
+
+    private void stream(int millis) {
+        cluster.run(millis, () -> writer.put(Service.item(sent++)));
+    }
+
+    private long millisForAPut() {
+        long began = cluster.millis();
+        stream(1);
+        cluster.runUntil(1000, () -> writer.completions() == sent);
+        return cluster.millis() - began;
+    }
+
+    /** The writer comes back with all that it has no answer for, and some more. */
+    private void repeatAndGoOn() {
+        int answered = writer.completions();
+        cluster.run(200);
+        List<Value> all = IntStream.range(0, sent + 50).mapToObj(Service::item).toList();
+        Service again = cluster.open("a", "writer");
+        again.session.putAll(answered + 1, all.subList(answered, all.size()), Session.NO_TIMEOUT);
+        cluster.run(500);
+
+        assertThat(again.completions()).isEqualTo(all.size() - answered);
+        assertThat(reader.taken).isEqualTo(all);
+    }
+}
