@@ -56,7 +56,7 @@ public interface Host {
         return 2_000_000;
     }
 
-    /** Items that cross a cut to one reader are a stream from so many bytes in 100 ms. Its shard then leaves them to their coordinator's log. */
+    /** Items that cross a cut to one reader are a stream from so many bytes in 100 ms. Its shard then leaves them to their coordinator's log. Puts in a stream go on ballots. */
     default long streamBytes() {
         return 16 << 10;
     }
