@@ -45,9 +45,6 @@ final class Ballots {
     /** What a put counts for in {@link dev.tidelock.engine.Host#streamBytes}, since a ballot saves as much for a small one. */
     private static final int PUT_BYTES = 1 << 10;
 
-    /** While the stream flows, a port stays pledged for so many periods after its last step. */
-    private static final int IDLE_PERIODS = 10;
-
     private static final int MOST_PUTS_OF_A_CLIENT = 4096;
 
     /** A client's puts below that seq. */
@@ -74,7 +71,10 @@ final class Ballots {
     private long ballots;
     private long period;
     private long bytesInPeriod;
+
+    /** Whether the last whole period had a stream. */
     private boolean flowing;
+
     private boolean recalled;
 
     /** @param isPledged whether the log has the port's pledge to that chain, and all its own changes */
@@ -114,7 +114,6 @@ final class Ballots {
                 bytesInPeriod += (long) PUT_BYTES * hold.steps();
                 usedInPeriod.put(hold.end(), period);
             }
-            flowing |= bytesInPeriod >= context.host.streamBytes() && context.host.level() >= Decisions.COPYING_LEVEL;
             endPeriod.schedule();
         }
     }
@@ -244,9 +243,9 @@ final class Ballots {
             return;
         }
         period++;
-        flowing &= bytesInPeriod >= context.host.streamBytes();
+        flowing = bytesInPeriod >= context.host.streamBytes() && context.host.level() >= Decisions.COPYING_LEVEL;
         bytesInPeriod = 0;
-        usedInPeriod.values().removeIf(used -> !flowing || period - used > IDLE_PERIODS);
+        usedInPeriod.values().removeIf(used -> !flowing || period - used > 1);
         if (areOpen() && !topology.path().contains(coordinator())) {
             recall();
         } else if (isOverdue()) {
