@@ -174,7 +174,8 @@ final class Ballots {
                 .distinct()
                 .toList();
         lanes.forEach(ClientLane::recallBallots);
-        recover.accept(new PledgeRecovery(region, relay, requireNonNull(latest), routeBack().reversed())
+        recover.accept(new PledgeRecovery(
+                        region, relay, requireNonNull(latest), routeBack().reversed())
                 .forBallots(ballots, lanes, () -> {
                     recalled = false;
                     doubtful.forEach(Ballots::end);

@@ -534,7 +534,8 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            relay.forward(round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies(), ballotBox));
+            relay.forward(round.close(
+                    reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies(), ballotBox));
             looks.closed(round);
             if (round.yetToVote.isEmpty()) {
                 reconsider();

@@ -271,7 +271,8 @@ final class Participant {
     /** Takes up a pledge that an earlier leader made. */
     void recover(Effect.Pledge pledge) {
         recoveries
-                .computeIfAbsent(pledge.round().shard(), _ -> new PledgeRecovery(region, relay, pledge.round(), pledge.route()))
+                .computeIfAbsent(
+                        pledge.round().shard(), _ -> new PledgeRecovery(region, relay, pledge.round(), pledge.route()))
                 .add(pledge);
         ask.schedule();
     }

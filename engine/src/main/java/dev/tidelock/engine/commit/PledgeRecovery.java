@@ -73,7 +73,9 @@ final class PledgeRecovery {
                 && lanes.stream().noneMatch(ClientLane::isHeld)) {
             region.context.count(Counter.PLEDGE_RECOVERIES);
             relay.askCoordinator(
-                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.part.self.term()).setBallotNumber(lastBallot),
+                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark)
+                            .setParticipantTerm(region.part.self.term())
+                            .setBallotNumber(lastBallot),
                     route);
         }
     }

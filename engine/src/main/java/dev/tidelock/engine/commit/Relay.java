@@ -45,7 +45,9 @@ final class Relay {
             // A share that needs no vote goes with its decision.
             boolean awaitsVote = shares.size() > 1 || shares.getFirst().getBallotTerm() == 0;
             region.sendAlong(
-                    way, Messages.Message.newBuilder().setPrepare(behind), awaitsVote ? Urgency.NOW : Urgency.EVENTUALLY);
+                    way,
+                    Messages.Message.newBuilder().setPrepare(behind),
+                    awaitsVote ? Urgency.NOW : Urgency.EVENTUALLY);
         }
     }
 

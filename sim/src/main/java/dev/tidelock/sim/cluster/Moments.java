@@ -6,12 +6,14 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Stage;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Names the moments of the protocol as they show from outside an engine: who hears, sends or saves what. */
 final class Moments {
@@ -27,14 +29,14 @@ final class Moments {
         EARLY_VOTE("participant", "coordinator"),
         RECOVERY("participant", "coordinator"),
         COPIES("coordinator", "participant"),
-        BALLOT("participant", "coordinator"),
-        BALLOTS_CLOSED("coordinator", "participant"),
         ITEMS("writing half", "reading half"),
         CREDIT("reading half", "writing half"),
         TRANSFER("source", "target"),
         START("source", "target"),
         RECEIPT("target", "source"),
-        RUNNING("target", "source");
+        RUNNING("target", "source"),
+        BALLOT("participant", "coordinator"),
+        BALLOTS_CLOSED("coordinator", "participant");
 
         private final String author;
         private final String addressee;
@@ -80,12 +82,20 @@ final class Moments {
 
     private Moments() {}
 
+    /** Only a stream that lasts has these. */
+    static List<String> ofBallots() {
+        return Stream.of(Talk.BALLOT, Talk.BALLOTS_CLOSED)
+                .flatMap(talk -> Stream.of(talk.moment(true, false), talk.moment(false, false)))
+                .toList();
+    }
+
+    /** Without those {@linkplain #ofBallots of ballots}. */
     static Set<String> all() {
         Set<String> all = new TreeSet<>();
-        for (Talk talk : Talk.values()) {
+        for (Talk talk : EnumSet.range(Talk.PREPARE, Talk.RUNNING)) {
             for (boolean sending : List.of(true, false)) {
                 all.add(talk.moment(sending, false));
-                all.add(talk.moment(sending, talk.compareTo(Talk.BALLOT) < 0));
+                all.add(talk.moment(sending, talk.compareTo(Talk.ITEMS) < 0));
             }
         }
         for (Fate fate : Fate.values()) {

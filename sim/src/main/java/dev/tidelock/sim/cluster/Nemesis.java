@@ -51,6 +51,9 @@ final class Nemesis {
             faults.addAll(Collections.nCopies(3, this::delayShare));
             faults.add(() -> world.tripwire.arm(random.nextInt(6), millisUpTo(300), "LOOK"));
         }
+        if (scenario.isGate()) {
+            faults.add(() -> world.tripwire.arm(random.nextInt(4), millisUpTo(100), pick(Moments.ofBallots())));
+        }
         if (scenario.isStream()) {
             faults.addAll(Collections.nCopies(3, this::loseEarlyVotes));
         }

@@ -143,11 +143,13 @@ record Scenario(Connector connector, Plan plan) {
     private static final List<Scenario> GATES = List.of(
             placed(compile("(a, b, out) { sync(a, out) sync(b, out) }"), Map.of("a", 1, "b", 2, "out", 0)),
             placed(
-                    compile("(a, b, c, d, out) { sync(a, l) sync(b, l) sync(c, r) sync(d, r) sync(l, out) sync(r, out) }"),
+                    compile(
+                            "(a, b, c, d, out) { sync(a, l) sync(b, l) sync(c, r) sync(d, r) sync(l, out) sync(r, out) }"),
                     Map.of("a", 1, "b", 1, "l", 1, "c", 2, "d", 2, "r", 2, "out", 0)),
             placed(
-                    compile("(a, b, c, out) { filter<\"value % 3 == 0\">(a, l) filter<\"value % 3 == 1\">(a, l) sync(b, l)"
-                            + " sync(l, out) sync(c, out) }"),
+                    compile(
+                            "(a, b, c, out) { filter<\"value % 3 == 0\">(a, l) filter<\"value % 3 == 1\">(a, l) sync(b, l)"
+                                    + " sync(l, out) sync(c, out) }"),
                     Map.of("a", 1, "b", 1, "l", 1, "c", 2, "out", 0)),
             placed(
                     compile("(a, b, c, out) { filter<\"value % 3 > 0\">(a, l) sync(b, l) sync(l, out) sync(c, out) }"),
@@ -264,8 +266,12 @@ record Scenario(Connector connector, Plan plan) {
     }
 
     /** Whether it is meant for early votes. A pledge lasts only while rounds overlap, so those need a steady load. */
+    boolean isGate() {
+        return GATES.contains(unrecorded());
+    }
+
     boolean isStream() {
-        return GATES.stream().anyMatch(gate -> gate.connector.equals(connector)) || unrecorded().equals(STREAM);
+        return isGate() || unrecorded().equals(STREAM);
     }
 
     /** Whether it is meant for runs, which need several requests of one client at a time. */

@@ -127,6 +127,7 @@ class BallotsTest {
         Seeds seeds = Seeds.run(Simulation::runGates, 1, Long.getLong("sim.seeds", 5000) / 20);
 
         assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.totals()).containsKeys(Moments.ofBallots().toArray(String[]::new));
         assertThat(seeds.totals().get("balloted_shares")).isPositive();
         assertThat(seeds.totals().get("recalled_ballots")).isPositive();
     }
