@@ -244,7 +244,9 @@ final class Ballots {
             return;
         }
         period++;
-        flowing = bytesInPeriod >= context.host.streamBytes() && context.host.level() >= Decisions.COPYING_LEVEL;
+        flowing = isBelowRoot()
+                && bytesInPeriod >= context.host.streamBytes()
+                && context.host.level() >= Decisions.COPYING_LEVEL;
         bytesInPeriod = 0;
         usedInPeriod.values().removeIf(used -> !flowing || period - used > 1);
         if (areOpen() && !topology.path().contains(coordinator())) {
