@@ -540,6 +540,14 @@ public final class BufferEnd extends OwnEnd {
         }
     }
 
+    /** As {@link #weigh}, when nothing else follows that would notice a limit which has come or gone. */
+    void reweigh() {
+        BufferEnd weighed = weight == null ? twin : this;
+        if (weighed != null && requireNonNull(weighed.weight).weigh()) {
+            weighed.review();
+        }
+    }
+
     private Pager newPager() {
         region.pagedEnds.add(this);
         return new Pager(this);
@@ -563,16 +571,8 @@ public final class BufferEnd extends OwnEnd {
         return kind() == End.Kind.PUSH ? !maySend() : region.hasNoStep();
     }
 
-    /** Items have gone to the disk or come from it. */
-    void paged() {
-        BufferEnd weighed = weight == null ? requireNonNull(twin) : this;
-        if (requireNonNull(weighed.weight).weigh()) {
-            weighed.review();
-        }
-    }
-
     void loaded() {
-        paged();
+        reweigh();
         review();
     }
 

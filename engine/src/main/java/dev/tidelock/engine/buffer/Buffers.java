@@ -26,7 +26,7 @@ public final class Buffers {
         // The host, which says when a buffer is long, is attached only after this.
         for (OwnEnd own : ends) {
             if (own instanceof BufferEnd end && end.store.items().size() > 1) {
-                part.context.sweeping.add(end::weigh);
+                part.context.sweeping.add(end::reweigh);
             }
         }
         Rings.mark(ends);

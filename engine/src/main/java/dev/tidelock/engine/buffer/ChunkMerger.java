@@ -108,7 +108,7 @@ final class ChunkMerger {
                 part.write(new Effect.Unseal(end.store.index(), first, values));
                 part.write(new Effect.Seal(end.store.index(), first, chunk));
                 part.context.count(Counter.CHUNKS_MERGED);
-                end.paged();
+                end.reweigh();
             }
             end();
         }

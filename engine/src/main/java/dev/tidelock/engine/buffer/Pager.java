@@ -200,7 +200,7 @@ final class Pager {
             } else if (write.first < loadedEnd) {
                 readAhead.keep(write.first, write.values);
             }
-            end.paged();
+            end.reweigh();
             if (write.heapBytes < part.context.host.chunks().chunkBytes()) {
                 merger.review();
             }
