@@ -3,13 +3,16 @@ package dev.tidelock.client;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides how many takes a reader grants, in bulk: whenever half of its stock is used, it tops the stock up. A port
- * without a buffer fires only while takes are waiting, so the stock doubles until half of it lasts 400 ms,
- * and shrinks when it lasts far longer. That half must cover two round trips of a cut region, since steps are planned one
+ * Decides how many takes a reader grants, in bulk: whenever half of its stock is used, or 4,096 of a large one, it tops
+ * the stock up. A port without a buffer fires only while takes are waiting, so the stock doubles until those last 400 ms,
+ * and shrinks when they last far longer. The rest must cover two round trips of a cut region, since steps are planned one
  * and a half ahead of their answers. {@link PortReader#subscribe} uses this. Not thread-safe.
  */
 public final class TakeCredits {
     private static final int MIN_STOCK = 64;
+    /** A stock that can grow no more is what limits a fast reader, so little of it may lie unused. */
+    private static final int LARGEST_TOP_UP = 4096;
+
     private static final long AT_ONCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long TOO_SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long TOO_LATE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -25,7 +28,7 @@ public final class TakeCredits {
 
     /** How many more takes to grant now, which is mostly none. */
     public int topUp(int outstanding) {
-        if (outstanding > stock / 2) {
+        if (outstanding > Math.max(stock / 2, stock - LARGEST_TOP_UP)) {
             return 0;
         }
         long nowNanos = System.nanoTime();
