@@ -59,7 +59,7 @@ public final class Meter {
 
     private static final Method<Request, ServerLoad> LOAD = new Method<>("load", Request.class, ServerLoad.class);
 
-    private record Led(EngineHost term, Recent<PartSample> samples) {}
+    private record Led(EngineHost term, PartMeter parts) {}
 
     private final ClientLocator clientLocator;
     private final BooleanSupplier demoted;
@@ -121,23 +121,21 @@ public final class Meter {
         Map<ClientLocator.Seat, String> sites = clientLocator.sites(request.site(), request.nanosBySite());
         Set<Integer> abridged = new HashSet<>();
         led.forEach((shard, lead) -> {
-            Recent.At<PartSample> latest = lead.samples().latest(EngineHost.nowNanos());
+            PartMeter.Reading latest = lead.parts().read(EngineHost.nowNanos());
             if (latest == null) {
                 return;
             }
-            Recent.At<PartSample> earliest = lead.samples().earliest(latest);
-            if (request.scope() != null && earliest != null) {
+            if (request.scope() != null && latest.knowsIdleParts()) {
                 abridged.add(shard);
             }
-            for (PartReport part :
-                    within(request.scope(), earliest == null ? null : earliest.totals(), latest.totals())) {
+            for (PartReport part : latest.within(request.scope())) {
                 Deployment row = view.get().deployments().withLayout(part.deployment());
                 if (row != null && row.name().equals(part.connector())) {
                     parts.add(new PartLoad(
                             part.connector(),
                             part.deployment(),
                             shard,
-                            traffic(part, lead.samples(), latest, span),
+                            latest.traffic(part, span),
                             sites.get(new ClientLocator.Seat(part.connector(), shard)),
                             BufferTotals.of(row.layout(), List.of(part))));
                 }
@@ -162,43 +160,10 @@ public final class Meter {
         }
         Led lead = led.compute(
                 shard,
-                (_, known) -> known != null && known.term().equals(term) ? known : new Led(term, new Recent<>()));
+                (_, known) -> known != null && known.term().equals(term) ? known : new Led(term, new PartMeter()));
         return term.samples()
                 .take()
-                .thenAccept(sample -> lead.samples().add(sample.nanos(), sample))
+                .thenAccept(lead.parts()::add)
                 .exceptionally(_ -> null);
-    }
-
-    /** Without an earlier sample, no part is known to be idle. */
-    private static List<PartReport> within(@Nullable Scope scope, @Nullable PartSample earlier, PartSample now) {
-        if (scope == null || earlier == null) {
-            return now.parts().stream()
-                    .limit(scope == null ? Long.MAX_VALUE : Pages.SIZE)
-                    .toList();
-        }
-        Set<Long> listed = new TreeSet<>(scope == Scope.FLOWING_OR_HOLDING ? now.holding() : Set.of());
-        now.changedSince(earlier).forEach(part -> {
-            PartReport before = earlier.parts().get(part.deployment());
-            if (PartCounts.of(part).sum()
-                    != (before == null ? 0 : PartCounts.of(before).sum())) {
-                listed.add(part.deployment());
-            }
-        });
-        return now.reportsOf(listed).toList();
-    }
-
-    /** Null if the part has only just started here. */
-    private static @Nullable Traffic traffic(
-            PartReport part, Recent<PartSample> recent, Recent.At<PartSample> now, Duration span) {
-        PartCounts counts = PartCounts.of(part);
-        Function<PartSample, Optional<PartCounts>> countsIn =
-                sample -> Optional.ofNullable(sample.parts().get(part.deployment()))
-                        .map(PartCounts::of)
-                        .filter(counts::follows);
-        Recent.At<PartSample> before =
-                recent.before(now, span, sample -> countsIn.apply(sample).isPresent());
-        return before == null
-                ? null
-                : counts.since(countsIn.apply(before.totals()).orElseThrow(), now.secondsSince(before));
     }
 }
