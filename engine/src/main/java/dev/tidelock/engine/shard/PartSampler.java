@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * news. The others' reports change only with time, or with a limit of the whole shard, so they take turns, the stalest first.
  */
 final class PartSampler {
-    /** A few milliseconds of the engine's thread. */
+    // A part takes about 20 microseconds, and every step waits for the piece. A long sweep has larger pieces, so that it ends in time.
+    private static final int FEWEST_AT_ONCE = 32;
     private static final int MOST_AT_ONCE = 500;
+    private static final int PIECES_IN_A_SWEEP = 12;
 
     private static final int MOST_AGEING_IN_A_SWEEP = 2000;
     private static final int MOST_RESTING_IN_A_SWEEP = 200;
@@ -35,6 +37,8 @@ final class PartSampler {
     /** When each was last reported on. */
     private final Map<Long, Long> resting = new LinkedHashMap<>();
 
+    private int atOnce;
+
     PartSampler(Context context, LongFunction<@Nullable AssembledPart> parts) {
         this.context = context;
         this.parts = parts;
@@ -46,7 +50,7 @@ final class PartSampler {
         }
         List<PartReport> reports = new ArrayList<>();
         List<Long> gone = new ArrayList<>();
-        for (int i = 0; i < MOST_AT_ONCE && !due.isEmpty(); i++) {
+        for (int i = 0; i < atOnce && !due.isEmpty(); i++) {
             long deployment = due.removeFirst();
             ageing.remove(deployment);
             resting.remove(deployment);
@@ -68,6 +72,7 @@ final class PartSampler {
                 .takeWhile(part -> context.nowNanos - part.getValue() >= REST_NANOS)
                 .limit(MOST_RESTING_IN_A_SWEEP)
                 .forEach(part -> due.add(part.getKey()));
+        atOnce = Math.clamp(due.size() / PIECES_IN_A_SWEEP + 1, FEWEST_AT_ONCE, MOST_AT_ONCE);
     }
 
     private PartReport report(AssembledPart part) {

@@ -270,9 +270,12 @@ final class Leadership {
     }
 
     private void compareSample() {
-        Admin.Sample sample = engine.admin().sample();
-        sample.gone().forEach(sampled::remove);
-        sample.parts().forEach(part -> sampled.put(part.deployment(), part));
+        Admin.Sample sample;
+        do {
+            sample = engine.admin().sample();
+            sample.gone().forEach(sampled::remove);
+            sample.parts().forEach(part -> sampled.put(part.deployment(), part));
+        } while (!sample.last());
         List<PartReport> actual = engine.admin().report();
         boolean atLimit = actual.stream()
                 .flatMap(part -> part.ends().stream())
