@@ -6,7 +6,8 @@ import java.util.function.DoubleSupplier;
 /**
  * The one rule for batching. A record or a message costs far more than what it carries, so a shard works out one
  * <i>gap</i>, and everything that gathers does so for a multiple of it. The gap is a part of a commit's time, which a
- * step must wait anyway: a third with cores to spare, and all of it under full {@link Pressure}. See journal/one-loop.md.
+ * step must wait anyway: a third with cores to spare, and all of it under full {@link Pressure}. An engine that a
+ * crowd's small requests keep busy is as short of time as such a machine, however many cores are idle. See journal/one-loop.md.
  */
 final class Pacing {
     static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -53,7 +54,7 @@ final class Pacing {
 
     void logged(long nowNanos) {
         recordAtNanos = nowNanos;
-        pressure = pressureGauge.getAsDouble();
+        pressure = Math.max(pressureGauge.getAsDouble(), strain() * busyness());
     }
 
     void committed(long tookNanos) {
@@ -65,7 +66,7 @@ final class Pacing {
         return recordAtNanos + (uncommittedRecords > 0 ? gapNanos() : leastGapNanos());
     }
 
-    /** The earliest time for a turn between records, which sends frames. Only a lack of cores makes those wait. */
+    /** The earliest time for a turn between records, which sends frames. Only pressure makes those wait. */
     long nextFramesNanos() {
         return turnAtNanos + (long) (pressure * gapNanos() / 4);
     }
@@ -82,8 +83,7 @@ final class Pacing {
 
     /** A hard-working engine wants fewer messages however quick its commits. Clients that wait for answers ignore it. */
     private long clientGapNanos() {
-        double strain = Math.clamp((work - EASY_WORK) / (HARD_WORK - EASY_WORK), 0, 1);
-        return Math.max(gapNanos(), (long) (strain * MAX_GAP_NANOS));
+        return Math.max(gapNanos(), (long) (strain() * MAX_GAP_NANOS));
     }
 
     private long gapNanos() {
@@ -92,7 +92,15 @@ final class Pacing {
     }
 
     private long leastGapNanos() {
+        return (long) (busyness() * BUSY_GAP_NANOS);
+    }
+
+    private double strain() {
+        return Math.clamp((work - EASY_WORK) / (HARD_WORK - EASY_WORK), 0, 1);
+    }
+
+    private double busyness() {
         double busy = (inputsPerSecond - QUIET_INPUTS_PER_SECOND) / (BUSY_INPUTS_PER_SECOND - QUIET_INPUTS_PER_SECOND);
-        return (long) (Math.clamp(busy, 0, 1) * BUSY_GAP_NANOS);
+        return Math.clamp(busy, 0, 1);
     }
 }

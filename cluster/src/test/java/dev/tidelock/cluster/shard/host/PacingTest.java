@@ -92,6 +92,21 @@ class PacingTest {
         assertThat(pacing.gatheringNanos()).isZero();
     }
 
+    @Test
+    void anEngineThatACrowdKeepsBusyIsUnderPressureWithCoresToSpare() {
+        long now = 0;
+        for (int i = 0; i < 300; i++) {
+            now += 10 * MILLISECOND;
+            pacing.received(now, 100);
+            pacing.logged(now);
+            pacing.worked(8 * MILLISECOND);
+            pacing.committed(12 * MILLISECOND);
+        }
+
+        assertThat(pacing.nextRecordNanos(1) - now).isEqualTo(Pacing.MAX_GAP_NANOS);
+        assertThat(pacing.nextFramesNanos() - now).isEqualTo(Pacing.MAX_GAP_NANOS / 4);
+    }
+
     /** Takes a hundred turns, and returns the time of the last. */
     private long run(long startNanos, int everyMillis, int inputs) {
         long now = startNanos;
