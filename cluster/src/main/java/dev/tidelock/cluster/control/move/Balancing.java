@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.control.move;
 
+import com.google.common.collect.Comparators;
+import java.time.temporal.ChronoUnit;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.balance.Balancer;
@@ -30,6 +32,9 @@ public final class Balancing {
     private static final Duration BUSY_PERIOD = Duration.ofSeconds(1);
     private static final Duration IDLE_PERIOD = Duration.ofSeconds(3);
 
+    /** Measuring and judging a busy part takes about a tenth of this. */
+    private static final Duration PERIOD_FOR_A_PART = Duration.of(300, ChronoUnit.MICROS);
+
     /** A cold successor first replays its log and compiles its code. */
     private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(20);
 
@@ -55,7 +60,7 @@ public final class Balancing {
         Waiting.sleep(BUSY_PERIOD);
         while (!Waiting.stopping()) {
             // The more servers were asked, the longer the rest, so that asking takes a small part of a core.
-            Deadline next = Deadline.after((busy() ? BUSY_PERIOD : IDLE_PERIOD).plusMillis(latest.size()));
+            Deadline next = Deadline.after(period().plusMillis(latest.size()));
             try {
                 if (writer.committed().whyStopped() == null) {
                     review();
@@ -86,6 +91,11 @@ public final class Balancing {
             }
         });
         return new Balance.Reply(writer.committed().balancing(), Subject.BALANCER.versionIn(writer.committed()));
+    }
+
+    private Duration period() {
+        int parts = latest.values().stream().mapToInt(load -> load.parts().size()).sum();
+        return busy() ? Comparators.min(IDLE_PERIOD, Comparators.max(BUSY_PERIOD, PERIOD_FOR_A_PART.multipliedBy(parts))) : IDLE_PERIOD;
     }
 
     private boolean busy() {
