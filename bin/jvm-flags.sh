@@ -22,7 +22,12 @@ choose_flags() {
       fi
       throughput_flags "$TIDELOCK_SERVERS_PER_MACHINE" 50
       ;;
-    bench | verify) throughput_flags 1 40 ;;
+    # A collection waits for the last of its threads, and those of a load generator compete with its servers for the cores.
+    bench)
+      throughput_flags 1 40
+      if ((machine_cores > 8)); then flags+=(-XX:ParallelGCThreads=8); fi
+      ;;
+    verify) throughput_flags 1 40 ;;
     # Only optimised code uses the processor's instructions for SHA-256 and base64.
     backup | restore) flags=(-XX:+UseSerialGC) ;;
     # A stream repays optimised code, and one operation does not.
@@ -41,9 +46,9 @@ choose_flags() {
 
 # For a long-running process that gets 1/$1 of the machine's cores and of $2 percent of its memory.
 throughput_flags() {
-  local sharers=$1 all_cores cores ram_mb heap_millionths young_mb first_millionths
-  all_cores=$(env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-  cores=$(((all_cores + sharers - 1) / sharers))
+  local sharers=$1 cores ram_mb heap_millionths heap_mb young_mb first_millionths
+  machine_cores=$(env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+  cores=$(((machine_cores + sharers - 1) / sharers))
   heap_millionths=$(($2 * 10000 / sharers))
   # A collection stops a server for about 10 ms whatever the young generation's size, so a large one makes few puts wait.
   ram_mb=$(($(getconf _PHYS_PAGES) * $(getconf PAGE_SIZE) >> 20))
@@ -57,8 +62,8 @@ throughput_flags() {
     -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:LoopOptsCount=8
   )
   if ((sharers > 1)); then
-    core_share=$((all_cores * 1000 / sharers))e-3
-    flags+=("-XX:ActiveProcessorCount=$((cores < 2 ? 2 : cores))" "-Dtidelock.machine.cores=$all_cores")
+    core_share=$((machine_cores * 1000 / sharers))e-3
+    flags+=("-XX:ActiveProcessorCount=$((cores < 2 ? 2 : cores))" "-Dtidelock.machine.cores=$machine_cores")
   fi
   if ((sharers >= 8 && cores == 1)); then
     crowded=yes
@@ -68,7 +73,9 @@ throughput_flags() {
     g1_flags
     # After a few slow pauses G1 would shrink the young generation to 5% of the heap. Items in flight then survive it,
     # which makes the next pauses slow too. See journal/cost-of-a-put.md.
-    flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40)
+    # A small heap that backlogs fill has no room for so large a floor, and would end in full collections.
+    heap_limit_mb heap_mb $((ram_mb * heap_millionths / 1000000))
+    flags+=(-XX:+UnlockExperimentalVMOptions "-XX:G1NewSizePercent=$((heap_mb > 2048 ? 40 : 20))")
     # A cycle that the code cache starts would shrink a quiet server's heap to a tenth.
     flags+=(-XX:MaxHeapFreeRatio=100)
     # What outlives two collections stays for good. A quiet server would copy it in each pause for minutes.
@@ -78,6 +85,16 @@ throughput_flags() {
     flags+=(-XX:Tier3InvokeNotifyFreqLog=8 -XX:Tier4LoadFeedback=1)
     if [[ $OSTYPE == linux* ]]; then flags+=(-XX:+UseTransparentHugePages); fi
   fi
+}
+
+# Sets the variable named $1 to the user's last -Xmx in MiB, or else to $2.
+heap_limit_mb() {
+  local mb=$2
+  if [[ ${TIDELOCK_JAVA_OPTS:-} =~ .*-Xmx0*([0-9]+)([mMgG]) ]]; then
+    mb=${BASH_REMATCH[1]}
+    if [[ ${BASH_REMATCH[2]} == [gG] ]]; then mb=$((mb * 1024)); fi
+  fi
+  printf -v "$1" %d "$mb"
 }
 
 # Sets the variable named $1 to $2, but to no less than $3 and no more than $4.
