@@ -259,12 +259,13 @@ public final class Budget {
         return Math.max(0, pool.usedBytes() - assuredBytes(kind));
     }
 
-    /** Brings each pool that is over five eighths full down to half, and lets those go on who now may. */
+    /**
+     * Brings each pool that is over five eighths full as far below that, and lets those go on who now may. A fixed step down
+     * would start hundreds of writes at once among thousands of small buffers.
+     */
     private void relieve() {
         for (Pool pool : pools.values()) {
-            if (pool.usedBytes() > pool.limitBytes() / 8 * 5) {
-                var _ = pool.evict(pool.usedBytes() - pool.limitBytes() / 2, context.nowNanos);
-            }
+            var _ = pool.evict(2 * (pool.usedBytes() - pool.limitBytes() / 8 * 5), context.nowNanos);
         }
         grant();
         if (!heldBack.isEmpty()) {
