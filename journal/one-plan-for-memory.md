@@ -94,7 +94,7 @@ half of the share in all. Followers hold what their leader has logged, so it goe
 
 | Rule | Why |
 |---|---|
-| A kind that is five eighths full is evicted down to half. A holder that is held back evicts itself. | Writers wait only while the disk lags. |
+| A kind that is over five eighths full is evicted to as far below that. A holder that is held back evicts itself. | Writers wait only while the disk lags. |
 | An evicted buffer seals all but 2 KiB, and eight small chunks are later joined. Lists of chunks push the other kinds aside, and past 40% of the share hold their writers back. | A chunk costs 400 bytes, so 256 MB heaps hold about 30 GB on a shard. |
 | A buffer reads ahead twice what its reader has taken, up to 4 MiB. An eviction cuts that to a quarter. | Memory goes to backlogs that are read. |
 | A first item over 2 KiB is unloaded too, until its region changes. In a cut region, or beside other such items, they take turns of a second. | The items that one step takes from disk must fit together. |
