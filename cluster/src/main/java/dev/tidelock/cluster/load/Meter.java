@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.load;
 
-import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -10,7 +9,6 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.host.EngineHost;
-import dev.tidelock.cluster.shard.host.PartSample;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.cluster.shard.query.BufferTotals;
 import dev.tidelock.engine.PartReport;
@@ -20,13 +18,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -161,9 +156,6 @@ public final class Meter {
         Led lead = led.compute(
                 shard,
                 (_, known) -> known != null && known.term().equals(term) ? known : new Led(term, new PartMeter()));
-        return term.samples()
-                .take()
-                .thenAccept(lead.parts()::add)
-                .exceptionally(_ -> null);
+        return term.samples().take().thenAccept(lead.parts()::add).exceptionally(_ -> null);
     }
 }

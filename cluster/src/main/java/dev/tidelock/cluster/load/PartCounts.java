@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.load;
 
-import java.nio.LongBuffer;
 import dev.tidelock.cluster.Output;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
+import java.nio.LongBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -25,7 +25,10 @@ final class PartCounts {
         this.steps = steps;
         figures = new long[FIGURES_OF_A_FLOW * flows.size()];
         LongBuffer packed = LongBuffer.wrap(figures);
-        flows.forEach(flow -> packed.put(KINDS.indexOf(flow.kind())).put(flow.uses()).put(flow.bytes()).put(flow.clients()));
+        flows.forEach(flow -> packed.put(KINDS.indexOf(flow.kind()))
+                .put(flow.uses())
+                .put(flow.bytes())
+                .put(flow.clients()));
     }
 
     static PartCounts of(PartReport part) {
@@ -45,13 +48,13 @@ final class PartCounts {
         return earlier.steps <= steps
                 && earlier.ends() == ends()
                 && IntStream.range(0, ends())
-                        .allMatch(end ->
-                                earlier.flow(end).uses() <= flow(end).uses());
+                        .allMatch(end -> earlier.flow(end).uses() <= flow(end).uses());
     }
 
     /** Of its steps and of its ends' uses. It stands still only while nothing flows. */
     long sum() {
-        return steps + IntStream.range(0, ends()).mapToLong(end -> flow(end).uses()).sum();
+        return steps
+                + IntStream.range(0, ends()).mapToLong(end -> flow(end).uses()).sum();
     }
 
     Traffic since(PartCounts earlier, double seconds) {

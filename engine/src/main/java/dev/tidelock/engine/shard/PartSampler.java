@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * news. The others' reports change only with time, or with a limit of the whole shard, so they take turns, the stalest first.
  */
 final class PartSampler {
-    // A part takes about 20 microseconds, and every step waits for the piece. A long sweep has larger pieces, so that it ends in time.
+    // A part takes about 20 microseconds, and every step waits for the piece. A long sweep has larger pieces, so that
+    // it ends in time.
     private static final int FEWEST_AT_ONCE = 32;
     private static final int MOST_AT_ONCE = 500;
     private static final int PIECES_IN_A_SWEEP = 12;

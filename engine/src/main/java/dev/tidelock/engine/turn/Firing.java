@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Firing {
     private static final int SLICES_IN_A_TURN = 4;
 
+    /** Quiet parts may make a turn so many times longer. It takes in all requests that have come, and must keep up with those. */
+    private static final int LONGER_FOR_QUIET_PARTS = 5;
+
     /** One part's regions that may be able to fire. */
     public final class Queue implements Consumer<Runnable> {
         private final Deque<Runnable> regions = new ArrayDeque<>(1);
@@ -70,7 +73,9 @@ public final class Firing {
         if (hasWork()) {
             latestNanos = host.get().nanos();
             long endNanos = latestNanos + host.get().turnNanos();
-            while (!quiet.isEmpty() && latestNanos <= endNanos && !journal.isFull()) {
+            long quietEndNanos =
+                    latestNanos + LONGER_FOR_QUIET_PARTS * host.get().turnNanos();
+            while (!quiet.isEmpty() && latestNanos <= quietEndNanos && !journal.isFull()) {
                 runSlice(quiet.remove());
             }
             // Busy parts have at least one slice, or quiet ones could starve them.

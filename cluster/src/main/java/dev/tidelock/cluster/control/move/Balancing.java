@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.control.move;
 
 import com.google.common.collect.Comparators;
-import java.time.temporal.ChronoUnit;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.balance.Balancer;
@@ -20,6 +19,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -94,8 +94,11 @@ public final class Balancing {
     }
 
     private Duration period() {
-        int parts = latest.values().stream().mapToInt(load -> load.parts().size()).sum();
-        return busy() ? Comparators.min(IDLE_PERIOD, Comparators.max(BUSY_PERIOD, PERIOD_FOR_A_PART.multipliedBy(parts))) : IDLE_PERIOD;
+        int parts =
+                latest.values().stream().mapToInt(load -> load.parts().size()).sum();
+        return busy()
+                ? Comparators.min(IDLE_PERIOD, Comparators.max(BUSY_PERIOD, PERIOD_FOR_A_PART.multipliedBy(parts)))
+                : IDLE_PERIOD;
     }
 
     private boolean busy() {

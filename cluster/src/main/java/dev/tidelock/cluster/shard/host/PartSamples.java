@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.shard.host;
 
-import java.util.concurrent.TimeUnit;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.net.environment.Threads;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Samples one term's parts, piece by piece, so that the engine serves its clients in between. Any thread may call. */
