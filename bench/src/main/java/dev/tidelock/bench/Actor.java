@@ -1,4 +1,8 @@
 package dev.tidelock.bench;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.ArrayList;
 
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
@@ -38,6 +42,8 @@ final class Actor {
     private volatile @Nullable Replies replies;
     private long openedNanos;
     private @Nullable Subscriber subscriber;
+    private final Map<Port, PortWriter> pools = new LinkedHashMap<>();
+    private final List<Stocker> stockers = new ArrayList<>();
 
     /** If {@code partitionsByName} is not 0, the name is the key among so many partitions. */
     Actor(Member member, String runName, int partitionsByName, ClusterOptions cluster, int networkThread) {
@@ -77,7 +83,12 @@ final class Actor {
         if (member.writes()) {
             portWriter = connection.writer(putPort.whole().toString(), options);
         }
-        if (member.entry().role() != Role.PUT) {
+        Workload.Stock stock = member.entry().stock();
+ for (String pool : stock == null ? List.<String>of() : stock.ports()) {
+   Port port = new Port(putPort.connector(), pool);
+   pools.put(port, connection.writer(port.toString(), options));
+ }
+ if (member.entry().role() != Role.PUT) {
             portReader = subscriber == null
                     ? connection.reader(member.port().whole().toString(), options)
                     : connection.reader(member.port().toString(), name);
@@ -121,7 +132,8 @@ final class Actor {
             LiveChecker.Reader checked = subscriber == null || subscriber.isFirst()
                     ? checker.reader(member.port().name(), name)
                     : null;
-            reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay);
+            pools.forEach((port, pool) -> stockers.add(new Stocker(stage, port, pool)));
+ reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay, stockers);
         }
         return CompletableFuture.runAsync(
                 source != null ? source::start : reader != null ? reader::start : () -> {}, thread);
@@ -156,7 +168,7 @@ final class Actor {
     CompletableFuture<Void> close() {
         Runnable closing = reader == null ? () -> {} : reader::closing;
         Caller own = caller;
-        return CompletableFuture.runAsync(closing, thread)
+        return CompletableFuture.runAsync(closing, thread).thenRunAsync(() -> stockers.forEach(Stocker::closing), thread)
                 .thenCompose(_ -> own == null ? CompletableFuture.completedFuture(null) : own.closeAsync())
                 .thenComposeAsync(_ -> connection.closeAsync(), thread);
     }

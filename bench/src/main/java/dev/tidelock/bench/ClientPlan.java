@@ -43,7 +43,7 @@ final class ClientPlan {
             double putsPerSecond,
             String site) {
         boolean writes() {
-            return entry.role() != Role.TAKE;
+            return entry.role().originates() || entry.role().answers();
         }
 
         Port putPort() {

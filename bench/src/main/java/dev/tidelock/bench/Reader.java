@@ -1,4 +1,6 @@
 package dev.tidelock.bench;
+import java.util.List;
+import java.util.SplittableRandom;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.ClientPlan.Member;
@@ -28,6 +30,7 @@ final class Reader {
     private final KeyedChecker.@Nullable Reader keyed;
     private final ScheduledExecutorService thread;
     private final @Nullable Relay relay;
+ private final @Nullable Bookings bookings;
     private final History.@Nullable Log log;
     private final StepCounter steps;
     private final AtomicLong takeCount;
@@ -57,7 +60,7 @@ final class Reader {
             LiveChecker.@Nullable Reader checker,
             @Nullable Subscriber subscriber,
             ScheduledExecutorService thread,
-            @Nullable Relay relay) {
+            @Nullable Relay relay, List<Stocker> stockers) {
         this.member = member;
         this.stage = stage;
         this.port = port;
@@ -76,9 +79,11 @@ final class Reader {
         steps = stage.results().steps(member.entryIndex());
         takeCount = stage.progress().newTakeCount();
         takeWindow = TakeWindow.of(entry);
+ bookings = entry.stock() == null ? null : new Bookings(stage.run(), entry.stock(), tally, (pool, resource) -> stockers.get(pool).add(resource));
     }
 
     void start() {
+ if (bookings != null) { bookings.fill(entry.shape(), new SplittableRandom(stage.seed() + member.number())); }
         grant(timeline.now());
         if (entry.burst().pauses()) {
             stage.at(entry.burst().nextChange(0), thread, this::onBurstChange);
@@ -241,6 +246,7 @@ final class Reader {
                 case Outcome.Completed completed -> {
                     Payload item = subscriber == null ? completed.item() : subscriber.took(completed.item());
                     took(completed, item, sentNanos, nowNanos);
+ if (bookings != null) { bookings.took(item); }
                     if (relay == null || cancelledBelow == Long.MAX_VALUE) {
                         port.acknowledge(seq);
                     } else {

@@ -32,6 +32,11 @@ final class Tally {
     long strayReplies;
     long missingReplies;
 
+    // Of bookings, in the whole run.
+    long doubledResources;
+    long doubledRequests;
+    long wrongBookings;
+
     // Of subscribers, in the whole run.
     long skippedOffsets;
     long repeatedOffsets;
@@ -70,6 +75,9 @@ final class Tally {
         wrongReplies += other.wrongReplies;
         strayReplies += other.strayReplies;
         missingReplies += other.missingReplies;
+        doubledResources += other.doubledResources;
+        doubledRequests += other.doubledRequests;
+        wrongBookings += other.wrongBookings;
         skippedOffsets += other.skippedOffsets;
         repeatedOffsets += other.repeatedOffsets;
         malformedItems += other.malformedItems;

@@ -56,7 +56,8 @@ record Workload(
         TAKE,
         RELAY,
         WORK,
-        CALL;
+ CALL,
+ BOOK;
 
         /** Whether its clients make new items. */
         boolean originates() {
@@ -81,6 +82,9 @@ record Workload(
      * @param idle so many others of each port call once before the load
      */
     record Callers(double zipf, int idle) {}
+
+    /** What an entry that takes bookings gives the pools: so many resources at each of these ports. */
+    record Stock(List<String> ports, int resources) {}
 
     record Port(String connector, String name) {
         Port in(int partition) {
@@ -122,6 +126,7 @@ record Workload(
             String to,
             @Nullable Handler handler,
             @Nullable Callers callers,
+ @Nullable Stock stock,
             Burst burst,
             @Nullable String site,
             @Nullable Duration timeout,

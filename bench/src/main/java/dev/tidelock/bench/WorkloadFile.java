@@ -1,4 +1,5 @@
 package dev.tidelock.bench;
+import dev.tidelock.bench.Workload.Stock;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.bench.Workload.Callers;
@@ -38,6 +39,7 @@ final class WorkloadFile {
     private static final int MAX_COPIES = 10_000;
     static final int MAX_CLIENTS = 100_000;
     private static final int MAX_IDLE = 10_000_000;
+ private static final int MAX_RESOURCES = 10_000_000;
     private static final int MAX_RATE = 1_000_000_000;
     private static final int MAX_MILLIS = 86_400_000;
     private static final int DEFAULT_CONCURRENCY = 1024;
@@ -53,7 +55,8 @@ final class WorkloadFile {
             Role.RELAY,
             List.of("relay", "to", "rate"),
             Role.WORK,
-            List.of("work", "to", "rate", "fails", "abandons"));
+            List.of("work", "to", "rate", "fails", "abandons"),
+ Role.BOOK, List.of("book", "to", "resources", "fields", "keys", "keyZipf", "rate"));
 
     private final Map<String, Deployment> deployments = new LinkedHashMap<>();
     private long clientCount;
@@ -172,7 +175,7 @@ final class WorkloadFile {
                 .filter(candidate -> yaml.mapping().containsKey(candidate.key()))
                 .findFirst()
                 .orElseThrow(
-                        () -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work' or 'call'"));
+                        () -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work', 'call' or 'book'"));
         Map<String, Yaml> keys =
                 yaml.mapping(Stream.concat(OWN_KEYS.getOrDefault(role, List.of()).stream(), COMMON_KEYS.stream())
                         .toList());
@@ -213,6 +216,7 @@ final class WorkloadFile {
                         : role == Role.CALL ? otherPort(yaml.required("from"), Operation.TAKE, ports) : "",
                 role == Role.WORK ? new Handler(share(keys, "fails"), share(keys, "abandons")) : null,
                 role == Role.CALL ? callers(yaml, keys, ports) : null,
+ role == Role.BOOK ? stock(yaml, clients, ports) : null,
                 optional(keys, "burst", WorkloadFile::burst, Burst.ALWAYS),
                 text(keys, "site"),
                 timeout == null ? null : Duration.ofMillis(timeout.integer(0, MAX_MILLIS)),
@@ -272,6 +276,20 @@ final class WorkloadFile {
         return new Callers(
                 optional(keys, "callerZipf", value -> value.number(0, 100), 0.0),
                 optional(keys, "idle", value -> value.integer(0, MAX_IDLE), 0));
+    }
+
+    private Stock stock(Yaml yaml, int clients, List<Port> ports) {
+        if (clients > 1) {
+            throw yaml.fault("one client checks all the bookings of a port, so leave out 'clients'");
+        }
+        for (Port port : ports) {
+            if (Objects.requireNonNull(deployments.get(port.connector())).division() != null) {
+                throw yaml.fault("'book' needs a connector without partitions, and " + port.connector() + " has some");
+            }
+        }
+        return new Stock(
+                yaml.required("to").choices().stream().map(to -> otherPort(to, Operation.PUT, ports)).toList(),
+                yaml.required("resources").integer(1, MAX_RESOURCES));
     }
 
     private String otherPort(Yaml to, Operation operation, List<Port> sources) {

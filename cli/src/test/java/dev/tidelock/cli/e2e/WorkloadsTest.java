@@ -84,6 +84,20 @@ class WorkloadsTest {
     }
 
     @Test
+    void scarceResourcesAreBookedAndComeBack() throws IOException {
+        Path workload = Files.writeString(cluster.directory().resolve("booking.yaml"), """
+                deploy: [{name: booking, connector: "%s", params: {stored: 1}}]
+                load:
+                  - {put: booking/ask, share: 1, keys: 2, fields: {size: [1, 2]}}
+                  - {book: booking/booked, to: ["add[1]", "add[2]", "add[3]"], resources: 4, keys: 2, fields: {size: 2}}
+                rate: 50
+                """.formatted(Installation.home().resolve("benchmarks/booking-loads/booking.treo")));
+        JsonNode report = cli.ok("bench", workload, "--warmup=0", "--duration=1s").json();
+        assertClean(report);
+        assertThat(report.path("takesPerSecond").asDouble()).as("%s", report).isGreaterThan(4);
+    }
+
+    @Test
     void verifyKnowsThatTheLastItemOfADrainedRunIsLost() throws IOException {
         Path workload = Files.writeString(cluster.directory().resolve("last.yaml"), """
                 deploy: [{name: last, connector: "%s"}]
