@@ -1,8 +1,4 @@
 package dev.tidelock.bench;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.ArrayList;
 
 import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
@@ -17,6 +13,10 @@ import dev.tidelock.client.Tidelock;
 import dev.tidelock.keys.KeyHash;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.verify.LiveChecker;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -84,11 +84,11 @@ final class Actor {
             portWriter = connection.writer(putPort.whole().toString(), options);
         }
         Workload.Stock stock = member.entry().stock();
- for (String pool : stock == null ? List.<String>of() : stock.ports()) {
-   Port port = new Port(putPort.connector(), pool);
-   pools.put(port, connection.writer(port.toString(), options));
- }
- if (member.entry().role() != Role.PUT) {
+        for (String pool : stock == null ? List.<String>of() : stock.ports()) {
+            Port port = new Port(putPort.connector(), pool);
+            pools.put(port, connection.writer(port.toString(), options));
+        }
+        if (member.entry().role() != Role.PUT) {
             portReader = subscriber == null
                     ? connection.reader(member.port().whole().toString(), options)
                     : connection.reader(member.port().toString(), name);
@@ -133,7 +133,7 @@ final class Actor {
                     ? checker.reader(member.port().name(), name)
                     : null;
             pools.forEach((port, pool) -> stockers.add(new Stocker(stage, port, pool)));
- reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay, stockers);
+            reader = new Reader(member, stage, portReader, checked, subscriber, thread, relay, stockers);
         }
         return CompletableFuture.runAsync(
                 source != null ? source::start : reader != null ? reader::start : () -> {}, thread);
@@ -168,7 +168,8 @@ final class Actor {
     CompletableFuture<Void> close() {
         Runnable closing = reader == null ? () -> {} : reader::closing;
         Caller own = caller;
-        return CompletableFuture.runAsync(closing, thread).thenRunAsync(() -> stockers.forEach(Stocker::closing), thread)
+        return CompletableFuture.runAsync(closing, thread)
+                .thenRunAsync(() -> stockers.forEach(Stocker::closing), thread)
                 .thenCompose(_ -> own == null ? CompletableFuture.completedFuture(null) : own.closeAsync())
                 .thenComposeAsync(_ -> connection.closeAsync(), thread);
     }

@@ -1,6 +1,4 @@
 package dev.tidelock.bench;
-import java.util.List;
-import java.util.SplittableRandom;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.ClientPlan.Member;
@@ -12,6 +10,8 @@ import dev.tidelock.client.PortReader;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class Reader {
     private final KeyedChecker.@Nullable Reader keyed;
     private final ScheduledExecutorService thread;
     private final @Nullable Relay relay;
- private final @Nullable Bookings bookings;
+    private final @Nullable Bookings bookings;
     private final History.@Nullable Log log;
     private final StepCounter steps;
     private final AtomicLong takeCount;
@@ -60,7 +60,8 @@ final class Reader {
             LiveChecker.@Nullable Reader checker,
             @Nullable Subscriber subscriber,
             ScheduledExecutorService thread,
-            @Nullable Relay relay, List<Stocker> stockers) {
+            @Nullable Relay relay,
+            List<Stocker> stockers) {
         this.member = member;
         this.stage = stage;
         this.port = port;
@@ -79,11 +80,19 @@ final class Reader {
         steps = stage.results().steps(member.entryIndex());
         takeCount = stage.progress().newTakeCount();
         takeWindow = TakeWindow.of(entry);
- bookings = entry.stock() == null ? null : new Bookings(stage.run(), entry.stock(), tally, (pool, resource) -> stockers.get(pool).add(resource));
+        bookings = entry.stock() == null
+                ? null
+                : new Bookings(
+                        stage.run(),
+                        entry.stock(),
+                        tally,
+                        (pool, resource) -> stockers.get(pool).add(resource));
     }
 
     void start() {
- if (bookings != null) { bookings.fill(entry.shape(), new SplittableRandom(stage.seed() + member.number())); }
+        if (bookings != null) {
+            bookings.fill(entry.shape(), new SplittableRandom(stage.seed() + member.number()));
+        }
         grant(timeline.now());
         if (entry.burst().pauses()) {
             stage.at(entry.burst().nextChange(0), thread, this::onBurstChange);
@@ -246,7 +255,9 @@ final class Reader {
                 case Outcome.Completed completed -> {
                     Payload item = subscriber == null ? completed.item() : subscriber.took(completed.item());
                     took(completed, item, sentNanos, nowNanos);
- if (bookings != null) { bookings.took(item); }
+                    if (bookings != null) {
+                        bookings.took(item);
+                    }
                     if (relay == null || cancelledBelow == Long.MAX_VALUE) {
                         port.acknowledge(seq);
                     } else {

@@ -63,7 +63,8 @@ final class Reporter {
                 live,
                 Findings.of(searched.values()),
                 new Findings(List.of(), gaps),
-                ofCalls(IntStream.range(0, load.size()).boxed().toList()), ofBookings(IntStream.range(0, load.size()).boxed().toList()),
+                ofCalls(IntStream.range(0, load.size()).boxed().toList()),
+                ofBookings(IntStream.range(0, load.size()).boxed().toList()),
                 ofSubscribers(IntStream.range(0, load.size()).boxed().toList())));
         report.put("violations", findings.count());
         report.put("drained", results.drained && live.undecided().isEmpty());
@@ -78,7 +79,8 @@ final class Reporter {
                     .put(
                             "violations",
                             count
-                                    + ofCalls(List.of(i)).count() + ofBookings(List.of(i)).count()
+                                    + ofCalls(List.of(i)).count()
+                                    + ofBookings(List.of(i)).count()
                                     + ofSubscribers(List.of(i)).count());
         }
         List<String> misses = misses(report);
@@ -118,7 +120,11 @@ final class Reporter {
     }
 
     private Findings ofBookings(List<Integer> entries) {
-        return new Findings(Bookings.violations(sum(entries)).stream().filter(violation -> violation.count() > 0).toList(), List.of());
+        return new Findings(
+                Bookings.violations(sum(entries)).stream()
+                        .filter(violation -> violation.count() > 0)
+                        .toList(),
+                List.of());
     }
 
     private Findings ofSubscribers(List<Integer> entries) {

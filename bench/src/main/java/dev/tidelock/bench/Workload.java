@@ -56,8 +56,8 @@ record Workload(
         TAKE,
         RELAY,
         WORK,
- CALL,
- BOOK;
+        CALL,
+        BOOK;
 
         /** Whether its clients make new items. */
         boolean originates() {
@@ -126,7 +126,7 @@ record Workload(
             String to,
             @Nullable Handler handler,
             @Nullable Callers callers,
- @Nullable Stock stock,
+            @Nullable Stock stock,
             Burst burst,
             @Nullable String site,
             @Nullable Duration timeout,

@@ -1,5 +1,4 @@
 package dev.tidelock.bench;
-import dev.tidelock.bench.Workload.Stock;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.bench.Workload.Callers;
@@ -8,6 +7,7 @@ import dev.tidelock.bench.Workload.Division;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
+import dev.tidelock.bench.Workload.Stock;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.keys.KeyPath;
@@ -39,7 +39,7 @@ final class WorkloadFile {
     private static final int MAX_COPIES = 10_000;
     static final int MAX_CLIENTS = 100_000;
     private static final int MAX_IDLE = 10_000_000;
- private static final int MAX_RESOURCES = 10_000_000;
+    private static final int MAX_RESOURCES = 10_000_000;
     private static final int MAX_RATE = 1_000_000_000;
     private static final int MAX_MILLIS = 86_400_000;
     private static final int DEFAULT_CONCURRENCY = 1024;
@@ -56,7 +56,8 @@ final class WorkloadFile {
             List.of("relay", "to", "rate"),
             Role.WORK,
             List.of("work", "to", "rate", "fails", "abandons"),
- Role.BOOK, List.of("book", "to", "resources", "fields", "keys", "keyZipf", "rate"));
+            Role.BOOK,
+            List.of("book", "to", "resources", "fields", "keys", "keyZipf", "rate"));
 
     private final Map<String, Deployment> deployments = new LinkedHashMap<>();
     private long clientCount;
@@ -174,8 +175,8 @@ final class WorkloadFile {
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> yaml.mapping().containsKey(candidate.key()))
                 .findFirst()
-                .orElseThrow(
-                        () -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work', 'call' or 'book'"));
+                .orElseThrow(() ->
+                        yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work', 'call' or 'book'"));
         Map<String, Yaml> keys =
                 yaml.mapping(Stream.concat(OWN_KEYS.getOrDefault(role, List.of()).stream(), COMMON_KEYS.stream())
                         .toList());
@@ -216,7 +217,7 @@ final class WorkloadFile {
                         : role == Role.CALL ? otherPort(yaml.required("from"), Operation.TAKE, ports) : "",
                 role == Role.WORK ? new Handler(share(keys, "fails"), share(keys, "abandons")) : null,
                 role == Role.CALL ? callers(yaml, keys, ports) : null,
- role == Role.BOOK ? stock(yaml, clients, ports) : null,
+                role == Role.BOOK ? stock(yaml, clients, ports) : null,
                 optional(keys, "burst", WorkloadFile::burst, Burst.ALWAYS),
                 text(keys, "site"),
                 timeout == null ? null : Duration.ofMillis(timeout.integer(0, MAX_MILLIS)),
@@ -288,7 +289,9 @@ final class WorkloadFile {
             }
         }
         return new Stock(
-                yaml.required("to").choices().stream().map(to -> otherPort(to, Operation.PUT, ports)).toList(),
+                yaml.required("to").choices().stream()
+                        .map(to -> otherPort(to, Operation.PUT, ports))
+                        .toList(),
                 yaml.required("resources").integer(1, MAX_RESOURCES));
     }
 

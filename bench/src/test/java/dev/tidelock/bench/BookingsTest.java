@@ -18,8 +18,8 @@ class BookingsTest {
     private final Tally tally = new Tally();
     private final List<String> added = new ArrayList<>();
     private final ItemShape shape = new ItemShape(List.of(1), Map.of(), new Keys(2, 0, null));
-    private final Bookings bookings =
-            new Bookings(RUN, new Workload.Stock(List.of("add"), 2), tally, (_, resource) -> added.add(resource.text()));
+    private final Bookings bookings = new Bookings(
+            RUN, new Workload.Stock(List.of("add"), 2), tally, (_, resource) -> added.add(resource.text()));
 
     @BeforeEach
     void fill() {

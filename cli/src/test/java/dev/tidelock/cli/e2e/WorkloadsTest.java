@@ -91,8 +91,10 @@ class WorkloadsTest {
                   - {put: booking/ask, share: 1, keys: 2, fields: {size: [1, 2]}}
                   - {book: booking/booked, to: ["add[1]", "add[2]", "add[3]"], resources: 4, keys: 2, fields: {size: 2}}
                 rate: 50
-                """.formatted(Installation.home().resolve("benchmarks/booking-loads/booking.treo")));
-        JsonNode report = cli.ok("bench", workload, "--warmup=0", "--duration=1s").json();
+                """.formatted(
+                        Installation.home().resolve("benchmarks/booking-loads/booking.treo")));
+        JsonNode report =
+                cli.ok("bench", workload, "--warmup=0", "--duration=1s").json();
         assertClean(report);
         assertThat(report.path("takesPerSecond").asDouble()).as("%s", report).isGreaterThan(4);
     }

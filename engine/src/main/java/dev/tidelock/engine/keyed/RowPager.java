@@ -6,6 +6,7 @@ import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.Segment;
 import dev.tidelock.engine.store.TableRow;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,7 +109,9 @@ final class RowPager extends Occupant.Paged {
 
     @Override
     protected boolean hasRoom() {
-        return heapBytes() < ASSURED_BYTES || super.hasRoom();
+        // The requests in a bag may be waiting for what its pools have yet to get.
+        return heapBytes() < ASSURED_BYTES
+                || (store.definition instanceof Primitive.Bag ? use.allowsWithSpare(heapBytes()) : super.hasRoom());
     }
 
     /** Whether rows must not grow until some of their items have been paged out. */

@@ -177,6 +177,11 @@ public final class Account {
                             && budget.whole.allows(bytes, 0, 0));
         }
 
+        /** The same for a holder that empties only if others can grow. It leaves them as much again, up to a quarter of the pool. */
+        public boolean allowsWithSpare(long heldBytes) {
+            return budget.isAmple() || pool.allows(bytes, heldBytes, Math.min(heldBytes, pool.limitBytes() / 4));
+        }
+
         /** Whether the pool holds twice its limit, which holders reach that must grow before they can shrink. */
         public boolean isOverdrawn() {
             return pool.usedBytes() / 2 > pool.limitBytes();

@@ -246,6 +246,24 @@ final class RackTest {
     }
 
     @Test
+    void aBagThatHasUsedUpItsMemoryLeavesSomeToThePoolsForWhichItWaits() {
+        Lockstep cluster = new Lockstep(BOOKING.formatted("bag<100000>"), "");
+        cluster.host(0).engine.admin().limitMemory(4 << 20, 0);
+        Service in = cluster.open("in");
+        cluster.run(1000, () -> in.keepOpen(20, thing(0, "dry", 45)));
+        assertThat(in.completions()).isBetween(1000, 10_000);
+
+        Service berth = cluster.open("berth");
+        for (int id = 0; id < 1000; id++) {
+            berth.put(thing(id, "dry", 45));
+            cluster.run(1);
+        }
+        cluster.run(10);
+
+        assertThat(berth.completions()).isEqualTo(1000);
+    }
+
+    @Test
     void placementMayNotCutTheirRegions() {
         assertThatThrownBy(() -> new Lockstep(POOL.formatted("true"), "add=0 got=1"))
                 .hasMessageContaining("may not cut a region of pool<");

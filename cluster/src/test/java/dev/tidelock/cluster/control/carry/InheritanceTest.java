@@ -51,6 +51,18 @@ class InheritanceTest {
                         + FIRST + "=NEW' or --drop '" + FIRST + "']");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bag<9>(in, x)", "pool<\"value\", \"true\", 9>(in, never, ask, x)"})
+    void aBagOrAPoolCrossesByItsNameAlone(String holder) {
+        String before = "main(in, ask, out) { %s sync(x, out) lossy(ask, y) }".formatted(holder);
+
+        assertThat(Bequest.of(before, before.replace("9>", "8>"), "in->x").places())
+                .containsOnly(entry("in->x", "in->x"));
+        assertRefused(Bequest.of(before, before.replace("x", "z"), "in->x"), "not in the new connector");
+        assertRefused(
+                Bequest.of(before, before.replace(holder, "fifo<9>(in, x)"), "in->x"), "not in the new connector");
+    }
+
     @Test
     void norIfBothAlsoServeAThirdPort() {
         String before = "main(in, a, audit) { fifo1(in, y) sync(y, a) sync(y, audit) }";
