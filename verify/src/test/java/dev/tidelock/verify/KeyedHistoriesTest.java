@@ -116,6 +116,35 @@ class KeyedHistoriesTest {
         assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
     }
 
+    /** Requests come at {@code a} and wait in a bag, and resources come at {@code b}. The port {@code result} removes one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | b=1 b=5 b=7 a=3 out=5 a=0 out=1
+            false | b=1 b=5 b=7 a=3 out=7
+            false | b=1 a=3 out=1
+            false | b=5 a=3 a=3 out=5 out=5
+            true  | b=5 a=3 a=3 out=5 b=5 out=5
+            false | b=5 b=5
+            true  | b=2 a=9 a=1 out=2 b=9 out=9
+            false | b=2 b=9 a=9 a=1 out=2
+            true  | b=5 b=7 result=5 result=6 a=3 out=7
+            false | b=5 result=5 a=3 out=5
+            false | b=1 b=2 b=3 b=4
+            """)
+    void soIsOneOfAPoolBehindABag(boolean allowed, String history) {
+        var pool = new Primitive.Pool("value", "b >= a", 3);
+        Findings findings = check(
+                new ConnectorBuilder()
+                        .add(new Primitive.Bag("", 9), "a", "ask")
+                        .add(pool, "b result", "held")
+                        .add(pool.picker(), "ask held", "out")
+                        .ports("a b result", "out"),
+                history);
+
+        assertThat(findings.undecided()).isEmpty();
+        assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
     /** The join has one place, and so has the buffer behind it. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
