@@ -564,6 +564,8 @@ No second model had read these when they were made.
 | Test | Why it changed | Now |
 |---|---|---|
 | `TenantsTest.noAdminCallShowsAServiceWhatIsAnothers` | It wanted every method refused to a token for a port. `history` shows such a token its own operations. | The connector has a history with another client's puts, and the token must get an empty page. All other methods are refused as before. |
+| `FoldsTest.aTraceShowsAPutsItemBeforeItsTransformer` | A traced use now also has its client and seq. | The same ends and items, and the seqs. |
+| The engine simulator's `Client.opened` | It wanted each opening to have every `done` that was known to be saved. A stream that goes on is opened without a commit, so a deposed leader tells it an older one, which no library uses. Two of 2,500 seeds met that. | The bound is waived only for such a stream at a leader that had been replaced when it connected. |
 
 ## Pools and bags
 

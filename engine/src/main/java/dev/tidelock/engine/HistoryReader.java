@@ -53,7 +53,7 @@ public interface HistoryReader {
      * Asks for the first steps that meet all its conditions.
      *
      * @param untilTime the last {@link Place#time} that is wanted
-     * @param keys strings and doubles, of which a value must have one. Empty for any step.
+     * @param keys as {@link dev.tidelock.keys.KeyPath#exactKey} gives them, of which a value must have one. Empty for any step.
      * @param visible the other operations count as if they had not been recorded
      * @param mostBytes the answer ends with the step whose values bring it to so many
      */

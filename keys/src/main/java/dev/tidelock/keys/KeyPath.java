@@ -8,7 +8,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Where an item has its key. It reads JSON as expressions do: of a repeated name, the last counts. Any thread may use it. */
@@ -66,6 +68,12 @@ public final class KeyPath {
         return read(json, scan(json));
     }
 
+    /** As {@link #key}, but a number keeps all its digits: it is a {@link BigDecimal} with no trailing zeros, if there is such a one. */
+    public @Nullable Object exactKey(byte[] json) {
+        Object key = key(json);
+        return key instanceof Double ? parse(json, KeyPath::exact) : key;
+    }
+
     /** Where the key begins, as far as {@link JsonScanner} can tell. */
     private int scan(byte[] json) {
         if (encodedNames.length == 0) {
@@ -91,27 +99,31 @@ public final class KeyPath {
                 return new String(json, start + 1, end - start - 2, UTF_8);
             }
         }
+        return parse(json, KeyPath::nearest);
+    }
+
+    private @Nullable Object parse(byte[] json, Function<String, Number> numbers) {
         try (JsonParser parser = PARSERS.createParser(json)) {
-            return parser.nextToken() == null ? null : parse(parser, 0);
+            return parser.nextToken() == null ? null : parse(parser, 0, numbers);
         } catch (IOException notJson) {
             return null;
         }
     }
 
     /** Reads the value at which the parser stands, to its end. */
-    private @Nullable Object parse(JsonParser parser, int depth) throws IOException {
+    private @Nullable Object parse(JsonParser parser, int depth, Function<String, Number> numbers) throws IOException {
         JsonToken token = parser.currentToken();
         Object key = null;
         if (depth == names.size()) {
             if (token == JsonToken.VALUE_STRING) {
                 key = parser.getText();
             } else if (token.isNumeric()) {
-                key = nearest(parser.getText());
+                key = numbers.apply(parser.getText());
             }
         } else if (token == JsonToken.START_OBJECT) {
             for (String name; (name = parser.nextFieldName()) != null; parser.skipChildren()) {
                 parser.nextToken();
-                key = name.equals(names.get(depth)) ? parse(parser, depth + 1) : key;
+                key = name.equals(names.get(depth)) ? parse(parser, depth + 1, numbers) : key;
             }
         }
         parser.skipChildren();
@@ -130,6 +142,14 @@ public final class KeyPath {
     private static double nearest(String number) {
         // The sum turns -0 into 0.
         return Double.parseDouble(number) + 0.0;
+    }
+
+    private static Number exact(String number) {
+        try {
+            return new BigDecimal(number).stripTrailingZeros();
+        } catch (NumberFormatException | ArithmeticException hugeExponent) {
+            return nearest(number);
+        }
     }
 
     private static boolean hasEscape(byte[] json, int start, int end) {

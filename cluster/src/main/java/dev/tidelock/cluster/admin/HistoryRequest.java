@@ -23,7 +23,7 @@ record HistoryRequest(
         Place after,
         long untilTime,
         @Nullable String textKey,
-        @Nullable Double numberKey,
+        @Nullable String numberKey,
         @Nullable Long step,
         int limit) {
     private static final int HEX = 16;
@@ -88,10 +88,9 @@ record HistoryRequest(
         };
     }
 
-    private static @Nullable Double numberOf(@Nullable Object key) {
+    private static @Nullable String numberOf(@Nullable Object key) {
         String text = String.valueOf(key);
-        // The sum turns -0 into 0.
-        return key instanceof Number || NUMBER.matcher(text).matches() ? Double.parseDouble(text) + 0.0 : null;
+        return NUMBER.matcher(text).matches() ? text : null;
     }
 
     private static @Nullable Long stepOf(@Nullable String id) {

@@ -34,6 +34,9 @@ final class FarCompletions {
 
         int next;
 
+        /** Of those before this place, all that were taken along have been told. */
+        int nextAlong;
+
         Share(List<Messages.Notice.Completed> all) {
             this.all = all;
         }
@@ -118,29 +121,53 @@ final class FarCompletions {
         List<Completion> completions = new ArrayList<>(planned.size());
         for (Hold hold : planned) {
             Share share = shares.get(hold.end().piece);
-            while (share != null && share.next < share.all.size() && pastOf(share.all.get(share.next)) <= first) {
+            if (share == null) {
+                continue;
+            }
+            while (share.next < share.all.size() && pastOf(share.all.get(share.next)) <= first) {
                 share.next++;
             }
-            if (share != null && hold.value() != null && hold.end().kind().port()) {
-                gather(share, hold, past, witness, completions);
+            tellTakenAlong(share, past, witness);
+            if (hold.value() != null && hold.end().kind().port()) {
+                gather(share, hold, past, completions);
             }
         }
         completions.forEach(witness::note);
     }
 
+    /** Any need of a fold can take puts along, also one that passes no item. */
+    private static void tellTakenAlong(Share share, int past, Witness witness) {
+        for (;
+                share.nextAlong < share.all.size()
+                        && share.all.get(share.nextAlong).getStep() < past;
+                share.nextAlong++) {
+            Messages.Notice.Completed told = share.all.get(share.nextAlong);
+            // A round that is only traced has no values.
+            if (told.getOwnStepId() != 0 && told.getPutsCount() > 0) {
+                witness.note(new Completion(
+                        Completion.Kind.PUT,
+                        told.getPort(),
+                        told.getClient(),
+                        told.getSeq(),
+                        told.getOwnStepId(),
+                        1,
+                        List.of(Wire.value(told.getPuts(0)))));
+                witness.stepsHappened(told.getOwnStepId(), 1);
+            }
+        }
+    }
+
     /** Adds what the share has for that hold. */
-    private static void gather(Share share, Hold hold, int past, Witness witness, List<Completion> completions) {
+    private static void gather(Share share, Hold hold, int past, List<Completion> completions) {
         String name = hold.end().definition.name();
         for (Messages.Notice.Completed told : share.all.subList(share.next, share.all.size())) {
             if (told.getStep() >= past) {
                 return;
             }
-            Completion completion =
-                    name.equals(told.getFold().isEmpty() ? told.getPort() : told.getFold()) ? clip(told, hold) : null;
-            if (completion != null && told.getOwnStepId() != 0) {
-                witness.note(completion);
-                witness.stepsHappened(told.getOwnStepId(), 1);
-            } else if (completion != null) {
+            boolean isOfHold =
+                    told.getOwnStepId() == 0 && name.equals(told.getFold().isEmpty() ? told.getPort() : told.getFold());
+            Completion completion = isOfHold ? clip(told, hold) : null;
+            if (completion != null) {
                 completions.add(completion);
             }
         }
@@ -168,9 +195,7 @@ final class FarCompletions {
                 told.getPort(),
                 told.getClient(),
                 told.getSeq() + from - told.getStep(),
-                told.getOwnStepId() == 0
-                        ? Effect.Run.step(planned.stepId(), from - planned.step())
-                        : told.getOwnStepId(),
+                Effect.Run.step(planned.stepId(), from - planned.step()),
                 1,
                 values);
     }

@@ -383,8 +383,6 @@ public abstract class Region {
 
     public void sendAlong(List<Integer> way, Messages.Message.Builder message, Urgency urgency) {
         context.links.sendAlong(
-                part.partLocations.shardsAlong(way),
-                part.partLocations.address(message.setRegion(id), way.getFirst()),
-                urgency);
+                part.partLocations.shardsAlong(way), part.address(message.setRegion(id), way.getFirst()), urgency);
     }
 }

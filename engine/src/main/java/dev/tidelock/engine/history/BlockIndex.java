@@ -46,7 +46,7 @@ final class BlockIndex {
     }
 
     static int hashOfKey(Object key) {
-        return (int) (key instanceof String text ? KeyHash.of(text) : KeyHash.of((Double) key));
+        return (int) (key instanceof String text ? KeyHash.of(text) : KeyHash.of(((Number) key).doubleValue()));
     }
 
     static int hashOfStep(long step) {

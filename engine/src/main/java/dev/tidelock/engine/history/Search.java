@@ -2,6 +2,7 @@ package dev.tidelock.engine.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.HistoryReader.Answer;
@@ -145,8 +146,10 @@ final class Search {
         for (Operation operation : step.operations()) {
             Value value = operation.value();
             for (int path = 0; path < paths.size() && value != last && !value.opaque(); path++) {
-                Object key = paths.get(path).key(value.array());
-                if (key != null && question.keys().contains(key)) {
+                long hash = paths.get(path).hash(value.array());
+                if (hash != KeyPath.NO_KEY
+                        && Ints.contains(keyHashes, (int) hash)
+                        && question.keys().contains(paths.get(path).exactKey(value.array()))) {
                     return true;
                 }
             }

@@ -134,6 +134,9 @@ public final class StepHistory {
         }
         store.blocks()
                 .forEach(block -> nextTime = Math.max(nextTime, block.bounds().lastTime() + 1));
+        if (part.witness.records()) {
+            part.witness.raiseNextTime(nextTime);
+        }
         part.timeOfDay.raiseTo(new Place(nextTime, 0).epochMillis());
         weigh();
         if (!store.isEmpty()) {
@@ -147,7 +150,7 @@ public final class StepHistory {
     }
 
     private void record(long firstStep, int count, List<Completion> completions) {
-        long time = Math.max(nextTime, Place.timeAt(part.timeOfDay.use()));
+        long time = Math.max(part.witness.nextTime(), Place.timeAt(part.timeOfDay.use()));
         if (time != nextTime) {
             endPage();
         }
@@ -160,6 +163,7 @@ public final class StepHistory {
             block.index.addStep(time + count - 1, Effect.Run.step(firstStep, count - 1));
         }
         nextTime = time + count;
+        part.witness.raiseNextTime(nextTime);
         if (block.pages.valueBytes() >= Math.min(PAGE_BYTES, block.mostBytes)) {
             endPage();
         } else {

@@ -228,7 +228,11 @@ public final class LivePart {
     }
 
     public void send(int neighbour, Messages.Message.Builder message, Urgency urgency) {
-        context.links.send(partLocations.shardOf(neighbour), partLocations.address(message, neighbour), urgency);
+        context.links.send(partLocations.shardOf(neighbour), address(message, neighbour), urgency);
+    }
+
+    public Messages.Message address(Messages.Message.Builder message, int neighbour) {
+        return partLocations.address(message.setHistoryTime(witness.nextTime()), neighbour);
     }
 
     /** To be called in the turn of the steps, and before the part ends or leaves, so that a later leader goes on from the right number. */

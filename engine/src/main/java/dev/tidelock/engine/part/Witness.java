@@ -19,6 +19,7 @@ public final class Witness {
     private final List<Completion> completions = new ArrayList<>(0);
     private final Tracers tracers;
     private @Nullable Recorder recorder;
+    private long nextTime;
 
     Witness(Tracers tracers) {
         this.tracers = tracers;
@@ -30,6 +31,15 @@ public final class Witness {
 
     public boolean records() {
         return recorder != null;
+    }
+
+    /** The least time for the next step: after all that this part has recorded, or has heard of. It is 0 without a history. */
+    public long nextTime() {
+        return nextTime;
+    }
+
+    public void raiseNextTime(long time) {
+        nextTime = Math.max(nextTime, time);
     }
 
     /** If not, nothing need be {@linkplain #note noted}. */

@@ -304,6 +304,7 @@ final class AssembledPart {
     /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
     void receive(int peer, Messages.Message message) {
         live.noteNews();
+        live.witness.raiseNextTime(message.getHistoryTime());
         AssembledRegion region = regions.get(message.getRegion());
         if (message.hasPrepare() && region != null) {
             region.commit().receive(message.getPrepare());

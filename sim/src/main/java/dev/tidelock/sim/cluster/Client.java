@@ -342,7 +342,11 @@ final class Client {
     private Optional<Connection> open() {
         return world.shardOf(port.name()).someLeader().map(leader -> {
             var opening = new Opening(Opening.Kind.STREAM, resuming, generation, Opening.ANY_GENERATION, 0, seek);
-            Connection connection = new Connection(this, leader, opening, doneSaved);
+            // A stream that goes on is opened without a commit, so a deposed leader can tell it what was true earlier.
+            boolean mayHearThePast = !resuming
+                    && generation != Opening.ANY_GENERATION
+                    && !world.shardOf(port.name()).leader().equals(Optional.of(leader));
+            Connection connection = new Connection(this, leader, opening, mayHearThePast ? 0 : doneSaved);
             connections.add(connection);
             if (!resuming) {
                 unsettled.forEach(seq -> send(connection, seq));

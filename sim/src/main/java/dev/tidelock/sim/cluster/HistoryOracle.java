@@ -21,6 +21,7 @@ import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
 import dev.tidelock.verify.meaning.Values;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -192,7 +193,7 @@ final class HistoryOracle {
     private void checkSearches(List<HistoryReader> parts, List<Step> all, Step chosen) {
         List<Step> byId = find(parts, List.of(), chosen.place().step());
         checkState(byId.equals(List.of(chosen)), "the search for %s finds %s", chosen, byId);
-        Double key = keyOf(chosen.operations().getLast().value());
+        BigDecimal key = keyOf(chosen.operations().getLast().value());
         if (key != null) {
             List<Step> expected = all.stream()
                     .filter(step -> step.operations().stream().anyMatch(each -> key.equals(keyOf(each.value()))))
@@ -203,9 +204,9 @@ final class HistoryOracle {
         }
     }
 
-    private static @Nullable Double keyOf(Value value) {
+    private static @Nullable BigDecimal keyOf(Value value) {
         JsonNode key = value.opaque() ? null : Values.tree(value).get(KEY);
-        return key != null && key.isNumber() ? key.asDouble() + 0.0 : null;
+        return key != null && key.isNumber() ? key.decimalValue().stripTrailingZeros() : null;
     }
 
     private List<HistoryReader> readers() {

@@ -212,9 +212,11 @@ class FoldsTest {
         cluster.run(50);
 
         assertThat(uses)
+                .map(use -> use.by(null))
                 .containsExactly(
                         new TracedStep.Use(End.Kind.PUT, "a", Value.json("[0]")),
                         new TracedStep.Use(End.Kind.TAKE, "out", Service.item(1)));
+        assertThat(uses).map(use -> requireNonNull(use.completion()).firstSeq()).containsExactly(1L, 1L);
     }
 
     @Test

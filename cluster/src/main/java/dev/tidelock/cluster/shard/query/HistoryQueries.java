@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.shard.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidelock.cluster.api.History;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
@@ -10,6 +12,7 @@ import dev.tidelock.engine.Completion;
 import dev.tidelock.engine.HistoryReader;
 import dev.tidelock.engine.HistoryReader.Operation;
 import dev.tidelock.engine.HistoryReader.Place;
+import dev.tidelock.keys.KeyPath;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Wildcard;
 import java.time.Duration;
@@ -40,7 +43,7 @@ public final class HistoryQueries {
             Place after,
             long untilTime,
             @Nullable String textKey,
-            @Nullable Double numberKey,
+            @Nullable String numberKey,
             @Nullable Long step,
             @Nullable Visible visible,
             int mostSteps,
@@ -100,7 +103,11 @@ public final class HistoryQueries {
         var question = new HistoryReader.Question(
                 search.after(),
                 search.untilTime(),
-                Stream.<Object>concat(Stream.ofNullable(search.textKey()), Stream.ofNullable(search.numberKey()))
+                Stream.<Object>concat(
+                                Stream.ofNullable(search.textKey()),
+                                Stream.ofNullable(search.numberKey())
+                                        .flatMap(number ->
+                                                Stream.ofNullable(KeyPath.WHOLE.exactKey(number.getBytes(UTF_8)))))
                         .toList(),
                 search.step(),
                 filter(search.visible()),
