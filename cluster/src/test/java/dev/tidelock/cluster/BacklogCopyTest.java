@@ -39,10 +39,13 @@ class BacklogCopyTest {
 
     @Test
     void aShardThatWaitsForAChunkOfASilentServerSaysSoAndCanBeRecovered() throws IOException {
-        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1")) {
+            // At a later level c1 would become hollow.
+            Stream.of("a1", "b1", "c1").forEach(server -> cluster.newestLevels.put(server, 2));
+            cluster.start("a1", "b1", "c1");
+            cluster.awaitWhole();
             fillWithoutC(cluster);
             damageChunks(cluster, "a1");
-            // Before c1 can ask what b1 has saved, or it would become hollow.
             Path drafts = Path.of("shard-" + cluster.shardLedBy("a1"), "data/snapshots/temp");
             try (var gate = new ChunkGate(cluster, drafts, "c1")) {
                 gate.hold(_ -> true);

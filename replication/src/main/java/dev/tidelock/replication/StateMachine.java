@@ -40,11 +40,10 @@ public interface StateMachine {
      * that the state of a hollow copy lists. It runs beside the apply thread, and must not block.
      *
      * @param index of the last record in the snapshot
-     * @param onSafe may be run once a majority of the group's copies, without this one, has saved each that is still missing
      * @return true once each is here or is past getting, and false to try again with the leader's latest snapshot. It is
      *     cancelled when they are no longer wanted.
      */
-    default CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
+    default CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
         return CompletableFuture.completedFuture(false);
     }
 

@@ -225,6 +225,48 @@ class ChunksTest {
         late.readAllChunks();
     }
 
+    @Test
+    void aCopyThatReturnsAfterTheOtherHasFailedIsHollowAndOutlivesItsLeadersDisk() throws Exception {
+        cluster.start("a", "b", "c");
+        cluster.commit(3);
+        cluster.assertAllAgree();
+        String leader = cluster.leader().id();
+        String late = cluster.others(leader).getFirst();
+        String failed = cluster.others(leader).getLast();
+        cluster.mute(leader, late);
+        // It is to have the items only in its log.
+        disk(failed).inject(call -> call.operation() == Operation.WRITE && call.path().toString().contains("/snapshots/") ? Fault.ERROR : Fault.NONE);
+        for (int record = 0; record < 60; record++) {
+            cluster.commit(1, 64 << 10);
+        }
+        eventually(() -> assertThat(cluster.status(leader).logBytes()).isLessThan(SNAPSHOT_AFTER_BYTES / 3));
+        cluster.kill(failed);
+        disk(failed).heal();
+        disk(failed).delete(chunks(failed));
+        eventually(() -> assertThat(cluster.status(leader).role()).isNotEqualTo(GroupStatus.Role.LEADER));
+
+        cluster.unmute();
+
+        cluster.commit(5);
+        assertThat(cluster.server(late).group().isHollow()).isTrue();
+        Ledger hollow = cluster.server(late).ledger();
+        eventually(() -> assertThat(hollow.numbers()).isEqualTo(cluster.server(leader).ledger().numbers()));
+        eventually(() -> assertThat(hollow.gatherings).filteredOn(each -> !each.done().isDone()).hasSize(1));
+
+        cluster.kill(leader);
+        disk(leader).delete(cluster.folder(leader));
+        cluster.start(leader, failed);
+        Ledger whole = cluster.server(failed).ledger();
+        Ledger.Gathering filling = hollow.gatherings.stream().filter(each -> !each.done().isDone()).findFirst().orElseThrow();
+        eventually(() -> assertThat(whole.chunks()).containsAll(filling.missing()));
+        for (HashCode hash : filling.missing()) {
+            var _ = hollow.files().put(whole.files().read(hash));
+        }
+        filling.done().complete(true);
+        hollow.readAllChunks();
+        cluster.commit(1);
+    }
+
     private FakeDisk disk(String id) {
         return disks.computeIfAbsent(id, _ -> new FakeDisk(id.hashCode(), 4096));
     }

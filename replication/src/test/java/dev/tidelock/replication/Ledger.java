@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A state machine that lists the number at the start of each record. A negative one makes it throw. */
 final class Ledger implements StateMachine {
-    record Gathering(List<HashCode> missing, Runnable onSafe, CompletableFuture<Boolean> done) {}
+    record Gathering(List<HashCode> missing, CompletableFuture<Boolean> done) {}
 
     /** For the test to carry out. */
     final BlockingQueue<Gathering> gatherings = new LinkedBlockingQueue<>();
@@ -86,8 +86,8 @@ final class Ledger implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
-        var request = new Gathering(missing, onSafe, new CompletableFuture<>());
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+        var request = new Gathering(missing, new CompletableFuture<>());
         gatherings.add(request);
         return request.done();
     }

@@ -49,7 +49,7 @@ final class Filling {
     private void gather(List<HashCode> missing) {
         gathering = missing.isEmpty()
                 ? CompletableFuture.completedFuture(true)
-                : run.setting.machine.gather(missing, applier.appliedIndex(), () -> {});
+                : run.setting.machine.gather(missing, applier.appliedIndex());
         var _ = gathering.whenComplete(
                 (gathered, failure) -> run.offLoop(writer, () -> endRound(failure == null && gathered)));
     }

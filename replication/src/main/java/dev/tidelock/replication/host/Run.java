@@ -279,8 +279,8 @@ final class Run implements Host {
     }
 
     @Override
-    public Optional<Runnable> earlyInstall(boolean onlyIfSafe) {
-        return snapshots.fetch.earlyInstall(onlyIfSafe, filling::begin);
+    public Optional<Runnable> earlyInstall(long index) {
+        return snapshots.fetch.earlyInstall(index, filling::begin);
     }
 
     @Override

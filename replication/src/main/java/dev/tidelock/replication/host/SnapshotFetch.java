@@ -44,9 +44,6 @@ final class SnapshotFetch {
         /** Set once all that it waits for is chunks. */
         volatile @Nullable Checkpoint arrived;
 
-        /** Whether a majority of the other copies has each chunk that it still waits for. */
-        volatile boolean safe;
-
         // These belong to the writer.
         SnapshotStore.@Nullable Draft draft;
 
@@ -152,7 +149,7 @@ final class SnapshotFetch {
             run.storage.chunks().sweep(listed, run.storage.chunks().mark());
         }
         CompletableFuture<Boolean> gathering =
-                run.setting.machine.gather(missing, checkpoint.index(), () -> running.safe = true);
+                run.setting.machine.gather(missing, checkpoint.index());
         running.gathering = gathering;
         running.arrived = checkpoint;
         var _ = gathering.whenComplete((gathered, failure) -> run.offLoop(writer, () -> {
@@ -177,10 +174,10 @@ final class SnapshotFetch {
      *
      * @param then runs on the loop after the attempt
      */
-    Optional<Runnable> earlyInstall(boolean onlyIfSafe, Runnable then) {
+    Optional<Runnable> earlyInstall(long index, Runnable then) {
         Transfer running = transfer;
         Checkpoint checkpoint = running == null ? null : running.arrived;
-        if (running == null || checkpoint == null || (onlyIfSafe && !running.safe)) {
+        if (running == null || checkpoint == null || checkpoint.index() != index) {
             return Optional.empty();
         }
         return Optional.of(() -> run.offLoop(writer, () -> {

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.raft;
 
+import dev.tidelock.replication.raft.Message.Committed;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
@@ -47,7 +48,8 @@ public record Envelope(String groupId, Message message) {
                         .numbers(m.term(), m.commitIndex())
                         .position(m.previous())
                         .historyIfAny(m.history())
-                        .entries(m.entries());
+                        .entries(m.entries())
+.addedFlag(m.restsOnHollow());
             case Saved m -> out.kind('s').numbers(m.term(), m.index()).addedFlag(m.hollow());
             case Mismatch m ->
                 out.kind('m').numbers(m.term(), m.previousIndex()).position(m.hint());
@@ -56,8 +58,9 @@ public record Envelope(String groupId, Message message) {
                         .numbers(m.term())
                         .position(m.snapshot())
                         .history(m.history())
-                        .numbers(m.baseIndex())
-                        .addedFlag(m.awaited());
+                        .numbers(m.baseIndex(), m.awaited() ? 1 : 0)
+                        .addedFlag(m.whole());
+            case Committed m -> out.kind('c').position(m.snapshot()).history(m.history());
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
@@ -99,7 +102,8 @@ public record Envelope(String groupId, Message message) {
             case 's' -> new Saved(in.readLong(), in.readLong(), reader.added() != 0);
             case 'm' -> new Mismatch(in.readLong(), in.readLong(), reader.position());
             case 'o' ->
-                new Offer(in.readLong(), reader.position(), reader.history(), reader.added(), reader.added() != 0);
+                new Offer(in.readLong(), reader.position(), reader.history(), reader.added(), reader.added() != 0, reader.added() != 0);
+            case 'c' -> new Committed(reader.position(), reader.history());
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean(), reader.added(), reader.addedTexts());
@@ -177,13 +181,14 @@ public record Envelope(String groupId, Message message) {
             return history == null ? flag(false) : flag(true).history(history);
         }
 
-        void entries(List<Entry> entries) {
+        Writer entries(List<Entry> entries) {
             head.writeInt(entries.size());
             for (Entry entry : entries) {
                 numbers(entry.term())
                         .flag(entry.membership())
                         .payload(UnsafeByteOperations.unsafeWrap(entry.payload()));
             }
+            return this;
         }
 
         void promise(Promise promise) {
@@ -254,7 +259,7 @@ public record Envelope(String groupId, Message message) {
                 entries.add(new Entry(
                         previous.index() + entries.size() + 1, head.readLong(), head.readBoolean(), payload()));
             }
-            return new Append(term, previous, entries, commitIndex, history);
+            return new Append(term, previous, entries, commitIndex, history, added() != 0);
         }
 
         Promise promise() {

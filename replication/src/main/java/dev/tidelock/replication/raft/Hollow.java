@@ -7,15 +7,21 @@ import dev.tidelock.replication.raft.Message.Offer;
  * while it fetches them. Until it has them it is <i>hollow</i>, also after a restart: it neither votes nor leads, and counts as a
  * bad disk.
  *
- * <p>Its log may be the second place of items that it would get back only as chunks, and another copy may have those only in a log
- * that nobody would be elected to apply. So a majority of the others must have saved each chunk that it lacks. An empty copy needs
- * no such proof, since it is the one bad disk.
+ * <p>Its log may be the second place of items that it would get back only as chunks. So it gives that up only if a majority of whole
+ * copies has saved all that the snapshot covers. It lacks the snapshot's last entry, so either it is not among them, or it is the one
+ * bad disk, as an empty copy is.
+ *
+ * <p>Those may have the items only in their logs, and not know that they have committed. If the leader fails and this copy's log is
+ * the longest, nobody can be elected to tell them. So this copy does, and they then have the chunks that it needs.
  */
 public final class Hollow {
     private final Raft raft;
     private boolean lacksChunks;
     private boolean awaited;
     private boolean catchingUp;
+
+    /** A majority of copies that were not hollow has saved the log through this committed entry. */
+    private long wholeIndex;
 
     Hollow(Raft raft, boolean stored) {
         this.raft = raft;
@@ -31,19 +37,49 @@ public final class Hollow {
         return lacksChunks || awaited;
     }
 
+    /** Whether no commit that this copy knows of rests on a hollow one. After a restart it cannot tell until it has a leader. */
+    boolean areCommitsWhole() {
+        return wholeIndex >= raft.log.commitIndex();
+    }
+
+    void noteWhole(long committedIndex) {
+        wholeIndex = Math.max(wholeIndex, committedIndex);
+    }
+
     /** For a snapshot that the log does not lead up to. */
     void consider(Offer offer) {
         awaited = offer.awaited();
-        boolean empty = raft.log.last().equals(Position.EMPTY);
-        // No log follows a draft before the base. The latest is followed by the least, but may lack the proof.
-        raft.host.dropDraftBefore(awaited && empty ? offer.snapshot().index() : offer.baseIndex());
-        if (awaited && !lacksChunks && raft.host.hasNoEarlierRelease()) {
-            raft.host.earlyInstall(!empty).ifPresent(install -> {
+        boolean early = awaited
+                && (offer.whole() || raft.log.last().equals(Position.EMPTY))
+                && raft.host.hasNoEarlierRelease();
+        // No log follows a draft before the base. The latest is followed by the least, and is the one that the offer speaks for.
+        raft.host.dropDraftBefore(early ? offer.snapshot().index() : offer.baseIndex());
+        if (early && !lacksChunks) {
+            raft.host.earlyInstall(offer.snapshot().index()).ifPresent(install -> {
                 lacksChunks = true;
                 catchingUp = true;
                 raft.writes.issue(new Write.Hollow(true));
                 raft.writes.afterSaved(install);
             });
+        }
+    }
+
+    /** While it has no leader. */
+    void tellCommitted() {
+        if (lacksChunks) {
+            var committed = new Message.Committed(raft.log.snapshot(), raft.history());
+            raft.others().forEach(server -> raft.host.send(server, committed));
+        }
+    }
+
+    /** Two logs of one history that have the same entry agree up to it. */
+    void hear(Message.Committed committed) {
+        if (raft.gate.isOpen()
+                && raft.leader() == null
+                && !raft.gate.isGivenUp(committed.history())
+                && !committed.history().isForkOf(raft.history())
+                && raft.log.matches(committed.snapshot())) {
+            raft.log.commitTo(committed.snapshot().index());
         }
     }
 

@@ -26,12 +26,10 @@ public interface Host {
     void fetchSnapshot(String leader);
 
     /**
-     * If a snapshot has arrived, and waits only for its chunks: what installs it without them. The host must then get them, and call
+     * If the snapshot that ends there has arrived, and waits only for its chunks: what installs it without them. The host must then get them, and call
      * {@link Hollow#fill}.
-     *
-     * @param onlyIfSafe whether a majority of the other copies must be known to have each chunk that is missing
      */
-    Optional<Runnable> earlyInstall(boolean onlyIfSafe);
+    Optional<Runnable> earlyInstall(long index);
 
     /** Gives up a snapshot that waits for its chunks, if it ends before that index. */
     void dropDraftBefore(long index);

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.raft;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.replication.GroupStatus;
@@ -212,10 +213,10 @@ public final class Leader {
                         : follower(server).lostFromNanos());
     }
 
-    private long reachedByQuorum(long ownIndex) {
+    private long reachedByQuorum(ToLongFunction<Progress> index) {
         return log.members()
                 .reachedByQuorum(server ->
-                        server.equals(raft.self) ? ownIndex : follower(server).matchIndex());
+                        server.equals(raft.self) ? log.savedIndex() : index.applyAsLong(follower(server)));
     }
 
     private Progress follower(String server) {
@@ -244,7 +245,7 @@ public final class Leader {
     private void track(String server) {
         if (!server.equals(raft.self)) {
             followers.computeIfAbsent(
-                    server, _ -> new Progress(server, term, host, log, raft::history, () -> awaits(server)));
+                    server, _ -> new Progress(server, term, raft, () -> awaits(server)));
         }
     }
 
@@ -275,7 +276,7 @@ public final class Leader {
         if (ended) {
             return;
         }
-        long reached = reachedByQuorum(log.savedIndex());
+        long reached = reachedByQuorum(Progress::matchIndex);
         if (log.unsavedBytes() > MAX_UNSAVED_BYTES) {
             reached = Math.min(reached, log.savedIndex());
         }
@@ -283,6 +284,7 @@ public final class Leader {
         if (reached >= firstIndex && holdEndsNanos == NOT_HELD) {
             log.commitTo(reached);
             raft.knownCommit.raiseTo(new Position(term, reached));
+            raft.hollow().noteWhole(Math.min(reached, reachedByQuorum(Progress::wholeIndex)));
         }
         if (successor != null) {
             advanceHandover(successor);

@@ -17,13 +17,18 @@ public sealed interface Message {
         }
     }
 
-    /** The leader's entries after {@code previous}. With none it is a heartbeat, or a probe. */
+    /**
+     * The leader's entries after {@code previous}. With none it is a heartbeat, or a probe.
+     *
+     * @param restsOnHollow whether the commit index is not known to be {@linkplain Hollow#areCommitsWhole whole}
+     */
     record Append(
             long term,
             Position previous,
             List<Entry> entries,
             long commitIndex,
-            @Nullable History history) implements InTerm {}
+            @Nullable History history,
+            boolean restsOnHollow) implements InTerm {}
 
     /** The follower's disk has the leader's log up to the index. It may be {@link Hollow}. */
     record Saved(long term, long index, boolean hollow) implements InTerm {}
@@ -36,8 +41,9 @@ public sealed interface Message {
      *
      * @param baseIndex the leader has the entries after this one
      * @param awaited whether the leader can commit nothing without followers that need it
+     * @param whole see {@link Hollow#areCommitsWhole}
      */
-    record Offer(long term, Position snapshot, History history, long baseIndex, boolean awaited) implements InTerm {}
+    record Offer(long term, Position snapshot, History history, long baseIndex, boolean awaited, boolean whole) implements InTerm {}
 
     /** The leader has stopped leading. If it names a successor, that one has its whole log and campaigns at once. */
     record Resign(long term, String successor) implements InTerm {}
@@ -61,6 +67,9 @@ public sealed interface Message {
             this(term, nonce, granted, 0, List.of());
         }
     }
+
+    /** From a {@link Hollow} copy that has no leader: its snapshot ends at this entry, which has therefore committed. */
+    record Committed(Position snapshot, History history) implements Message {}
 
     /** The leader has no other follower, so this one should {@linkplain Pairing promise} to deal only with it. */
     record Pair(long term) implements InTerm {}

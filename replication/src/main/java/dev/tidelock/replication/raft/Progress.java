@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * A leader's dealings with one follower. It streams entries without waiting for replies. When the follower lacks one,
@@ -27,11 +26,15 @@ final class Progress {
     private final long term;
     private final Host host;
     private final RaftLog log;
-    private final Supplier<History> history;
+    private final Raft raft;
     private final BooleanSupplier awaited;
     private final Queue<Flight> flights = new ArrayDeque<>();
     private long bytesInFlight;
     private long matchIndex;
+
+    /** As far as it has acknowledged while it was not hollow. */
+    private long wholeIndex;
+
     private long nextIndex;
     private boolean probing;
     private boolean loading;
@@ -45,12 +48,12 @@ final class Progress {
     private long goalNanos = currentNanos;
     private long goalIndex;
 
-    Progress(String server, long term, Host host, RaftLog log, Supplier<History> history, BooleanSupplier awaited) {
+    Progress(String server, long term, Raft raft, BooleanSupplier awaited) {
         this.server = server;
         this.term = term;
-        this.host = host;
-        this.log = log;
-        this.history = history;
+        this.raft = raft;
+        host = raft.host;
+        log = raft.log;
         this.awaited = awaited;
         nextIndex = log.last().index() + 1;
         repliedNanos = host.nowNanos();
@@ -58,6 +61,10 @@ final class Progress {
 
     long matchIndex() {
         return matchIndex;
+    }
+
+    long wholeIndex() {
+        return wholeIndex;
     }
 
     /** The last entry that it will not be sent again, if all goes well. */
@@ -131,8 +138,8 @@ final class Progress {
     private void send(List<Entry> entries) {
         // A follower that keeps up has compared the two already.
         boolean shows = matchIndex == 0 || probing || (entries.isEmpty() && sentIndex() < log.commitIndex());
-        History shown = shows ? history.get() : null;
-        host.send(server, new Append(term, log.positionAt(nextIndex - 1), entries, log.commitIndex(), shown));
+        History shown = shows ? raft.history() : null;
+        host.send(server, new Append(term, log.positionAt(nextIndex - 1), entries, log.commitIndex(), shown, !raft.hollow().areCommitsWhole()));
         if (!entries.isEmpty()) {
             long bytes = 0;
             for (Entry entry : entries) {
@@ -157,7 +164,7 @@ final class Progress {
         if (nextIndex <= log.baseIndex()) {
             host.send(
                     server,
-                    new Message.Offer(term, log.snapshot(), history.get(), log.baseIndex(), awaited.getAsBoolean()));
+                    new Message.Offer(term, log.snapshot(), raft.history(), log.baseIndex(), awaited.getAsBoolean(), raft.hollow().areCommitsWhole()));
         } else {
             send(List.of());
         }
@@ -176,6 +183,9 @@ final class Progress {
         hollow = saved.hollow();
         long index = saved.index();
         matchIndex = Math.max(matchIndex, index);
+        if (!hollow) {
+            wholeIndex = Math.max(wholeIndex, index);
+        }
         if (matchIndex >= goalIndex) {
             currentNanos = matchIndex >= log.commitIndex() ? repliedNanos : goalNanos;
             goalNanos = repliedNanos;
@@ -198,6 +208,7 @@ final class Progress {
             long index = log.lastPossibleMatch(mismatch.hint());
             // It may have come back with less than it had.
             matchIndex = Math.min(matchIndex, index);
+            wholeIndex = Math.min(wholeIndex, index);
             currentNanos = Long.MIN_VALUE / 2;
             probeAfter(index);
         }

@@ -242,6 +242,7 @@ public final class Raft {
             if (hasReachedFloor()) {
                 election.askForPreVotes();
             } else {
+                hollow.tellCommitted();
                 gate.ask();
             }
         }
@@ -318,6 +319,7 @@ public final class Raft {
                 writes.afterSaved(() -> host.send(from, reply));
             }
             case Reply reply -> gate.hear(from, reply);
+            case Message.Committed committed -> hollow.hear(committed);
             case Absent absent -> {
                 gate.hear(from, absent);
                 if (leading != null) {
@@ -415,8 +417,12 @@ public final class Raft {
         long matchIndex = previous.index() + append.entries().size();
         hollow.noteStreaming(matchIndex < append.commitIndex());
         log.merge(append.entries());
-        log.commitTo(Math.min(append.commitIndex(), matchIndex));
-        noteCommit(Math.min(append.commitIndex(), matchIndex));
+        long committedIndex = Math.min(append.commitIndex(), matchIndex);
+        log.commitTo(committedIndex);
+        noteCommit(committedIndex);
+        if (!append.restsOnHollow()) {
+            hollow.noteWhole(committedIndex);
+        }
         acknowledge(from, matchIndex);
         noteIfComplete();
     }

@@ -173,7 +173,7 @@ final class Actor implements Host {
     }
 
     @Override
-    public Optional<Runnable> earlyInstall(boolean onlyIfSafe) {
+    public Optional<Runnable> earlyInstall(long index) {
         return Optional.empty();
     }
 

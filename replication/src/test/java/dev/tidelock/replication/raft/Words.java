@@ -31,6 +31,7 @@ final class Words {
             case Message.Reply m ->
                 "to " + of(m.answer().position()) + ", in term " + m.answer().term();
             case Message.Absent m -> "absent: " + m.reason();
+            case Message.Committed m -> "committed through " + of(m.snapshot());
             case Message.Pair _ -> "we are alone";
             case Message.Promising m -> m.toString();
             case Message.Transfer m -> m.toString();

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.raft;
 
+import java.util.function.Predicate;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One copy's chunks. Every few records seal one, and none is ever dropped. A gathering always finds them, but slowly. */
+/** One copy's chunks. Every few records seal one, and none is ever dropped. A gathering is slow, and finds only those that a running copy has. */
 final class Backlog {
     private static final int RECORDS_PER_CHUNK = 3;
     private static final int MOST_CHUNKS = 12;
@@ -58,10 +59,21 @@ final class Backlog {
         return files != null && !files.missing(listedAfter(records)).isEmpty();
     }
 
-    CompletableFuture<Boolean> gather(List<HashCode> missing) {
-        Chunks target = requireNonNull(files);
+    boolean has(HashCode name) {
+        return files != null && files.missing(List.of(name)).isEmpty();
+    }
+
+    CompletableFuture<Boolean> gather(List<HashCode> missing, Predicate<HashCode> offered) {
+        Chunks target = files;
+        if (target == null) {
+            // As in a server, whose state machine may not have been given its files yet.
+            return CompletableFuture.completedFuture(false);
+        }
         var done = new CompletableFuture<Boolean>();
-        List<HashCode> got = world.chance(0.2) ? missing.subList(0, missing.size() / 2) : missing;
+        List<HashCode> got = missing.stream()
+                .limit(world.chance(0.2) ? missing.size() / 2 : missing.size())
+                .filter(offered)
+                .toList();
         fetcher.execute(() -> world.clock.after(
                 world.random.nextLong(2000 * MILLISECOND),
                 () -> fetcher.execute(() -> {

@@ -162,13 +162,11 @@ final class Copy implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
         world.moment("chunks are gathered", server);
-        if (world.chance(0.4)) {
-            referee.noteSafeWithout(server);
-            onSafe.run();
-        }
-        return backlog.gather(missing);
+        return backlog.gather(
+                missing,
+                name -> referee.hasLosses() || operator.copies().stream().anyMatch(copy -> copy.backlog.has(name)));
     }
 
     void checkHasChunks(String deed) {

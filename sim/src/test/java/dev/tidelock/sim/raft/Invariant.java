@@ -28,7 +28,7 @@ enum Invariant {
     /** A copy that lacks a chunk which its state lists neither votes nor leads. */
     HOLLOW_COPY_HAS_NO_SAY,
 
-    /** No copy gives up a good disk's records for a snapshot whose chunks it lacks, unless it is told that the others have them. */
+    /** No copy gives up a good disk's records for a snapshot whose chunks it lacks, unless two others have saved its records while they had theirs. */
     CHUNKS_REPLACE_THE_LOG,
 
     /** With at most one bad disk, no copy asks for an operator. */

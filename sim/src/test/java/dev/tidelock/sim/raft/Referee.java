@@ -50,6 +50,9 @@ final class Referee {
     /** Those that have acknowledged an entry while they had all their chunks. */
     private final Set<Server> reliedOn = new HashSet<>();
 
+    /** How far each has acknowledged or sent the log while it had all its chunks. */
+    private final Map<Server, Long> wholeThrough = new HashMap<>();
+
     private boolean recovered;
     private Scrutineer scrutineer;
     private long servingTerm;
@@ -81,7 +84,7 @@ final class Referee {
         return reliedOn.contains(server);
     }
 
-    /** The others have all that the server's copy is gathering, or that copy is gone. */
+    /** Others have all that the server's copy is offered, or that copy is gone. */
     void noteSafeWithout(Server server) {
         reliedOn.remove(server);
     }
@@ -165,7 +168,14 @@ final class Referee {
                 world.moment("hollow copy acknowledges", from);
             } else {
                 reliedOn.add(from);
+                wholeThrough.merge(from, saved.index(), Math::max);
             }
+        } else if (message instanceof Message.Append append) {
+            wholeThrough.merge(from, append.previous().index() + append.entries().size(), Math::max);
+        } else if (message instanceof Message.Offer offer) {
+            overhearOffer(from, to, offer);
+        } else if (message instanceof Message.Committed) {
+            world.moment("hollow copy has no leader", from);
         }
         notary.overhear(from.id, to.id, message);
         if (message instanceof Message.Vouch vouch && to.drive.memory.holds(vouch.promise())) {
@@ -173,6 +183,15 @@ final class Referee {
             notary.overhear(to.id, to.id, message);
         }
         scrutineer.overhear(from, message);
+    }
+
+    private void overhearOffer(Server leader, Server follower, Message.Offer offer) {
+        boolean hasSecondPlace = wholeThrough.entrySet().stream()
+                .filter(held -> !held.getKey().equals(leader) && !held.getKey().equals(follower))
+                .anyMatch(held -> held.getValue() >= offer.snapshot().index());
+        if (offer.awaited() && offer.whole() && hasSecondPlace && reliedOn.remove(follower)) {
+            world.moment("copy may give up its log", follower);
+        }
     }
 
     /** An operator has given up the records that no survivor holds. The survivors may not know the latest terms. */

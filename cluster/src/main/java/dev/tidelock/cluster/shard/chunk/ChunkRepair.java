@@ -37,7 +37,6 @@ public final class ChunkRepair {
     private static final Duration STARTING_ROUND_EVERY = Duration.ofMillis(25);
     private static final Duration ROUND_EVERY = Duration.ofSeconds(1);
     private static final int BATCH = 256;
-    private static final int FIRST_BATCH = 8;
 
     /**
      * What a round found.
@@ -124,12 +123,12 @@ public final class ChunkRepair {
     }
 
     /** See {@link dev.tidelock.replication.StateMachine#gather}. */
-    public CompletableFuture<Boolean> gather(List<HashCode> wanted, long index, Runnable onSafe) {
+    public CompletableFuture<Boolean> gather(List<HashCode> wanted, long index) {
         gatheringIndex = index;
         var result = new CompletableFuture<Boolean>();
         Threads.startVirtual("chunk-gather-" + copy.shard(), () -> {
             try {
-                gather(wanted, result, onSafe);
+                gather(wanted, result);
             } finally {
                 gatherings.remove(Thread.currentThread());
                 result.complete(false);
@@ -138,33 +137,11 @@ public final class ChunkRepair {
         return result;
     }
 
-    /** Those that are on too few other copies come first, as soon as it knows which they are. */
-    private void gather(List<HashCode> wanted, CompletableFuture<Boolean> result, Runnable onSafe) {
+    private void gather(List<HashCode> wanted, CompletableFuture<Boolean> result) {
         Set<HashCode> left = new LinkedHashSet<>(wanted);
-        var scarcity = CompletableFuture.supplyAsync(
-                () -> {
-                    Set<HashCode> scarce = transfers.scarce(copy.shard(), wanted);
-                    if (scarce.isEmpty()) {
-                        // The batch under way may hang on the very server that has failed.
-                        onSafe.run();
-                    }
-                    return scarce;
-                },
-                Threads.VIRTUAL);
         while (!left.isEmpty() && !result.isDone()) {
             gatherings.put(Thread.currentThread(), left.size());
-            Set<HashCode> next = left;
-            if (scarcity.state() == Future.State.SUCCESS) {
-                Set<HashCode> scarce = scarcity.resultNow();
-                scarce.retainAll(left);
-                if (scarce.isEmpty()) {
-                    onSafe.run();
-                } else {
-                    next = scarce;
-                }
-            }
-            if (!left.removeAll(settle(
-                    next.stream().limit(scarcity.isDone() ? BATCH : FIRST_BATCH).toList(), result::isDone))) {
+            if (!left.removeAll(settle(left.stream().limit(BATCH).toList(), result::isDone))) {
                 Waiting.sleep(ROUND_EVERY);
                 return;
             }

@@ -84,17 +84,6 @@ final class ChunkService {
         }));
     }
 
-    /** Those that the shard's copy does not list, and so may delete, or has not saved. */
-    Listing unkept(Listing asked) {
-        Set<HashCode> listed = copies.require(asked.shard()).machine().chunks();
-        Set<HashCode> unsaved = Set.copyOf(missing(asked).hashes());
-        return Listing.of(
-                asked.shard(),
-                asked.hashes().stream()
-                        .filter(hash -> !listed.contains(hash) || unsaved.contains(hash))
-                        .toList());
-    }
-
     /** See {@link ChunkRepair#absent}. */
     Listing absent(Listing asked) {
         return Listing.of(asked.shard(), copies.require(asked.shard()).repair().absent(asked.hashes()));

@@ -60,7 +60,6 @@ public final class ChunkTransfers implements AutoCloseable {
     private static final Method<Integer, Boolean> BEHIND = new Method<>("behind", Integer.class, Boolean.class);
 
     private static final Method<Listing, Listing> ABSENT = new Method<>("absent", Listing.class, Listing.class);
-    private static final Method<Listing, Listing> UNKEPT = new Method<>("unkept", Listing.class, Listing.class);
 
     private final String self;
     private final Calls calls;
@@ -82,7 +81,6 @@ public final class ChunkTransfers implements AutoCloseable {
         stores = calls.serve("store", (_, request) -> service.store(request));
         calls.serve(BEHIND, shard -> copies.require(shard).repair().isBehind());
         calls.serve(MISSING, service::missing);
-        calls.serve(UNKEPT, service::unkept);
         calls.serve(ABSENT, service::absent);
     }
 
@@ -140,27 +138,12 @@ public final class ChunkTransfers implements AutoCloseable {
             return List.of();
         }
         List<String> members = copy.group().status().members();
-        return List.copyOf(tooRare(listed, members, members.size(), server -> missing(server, shard, listed)));
-    }
-
-    /** Those of these that no majority of the shard's copies is known to list and to have saved, without this server's. */
-    Set<HashCode> scarce(int shard, List<HashCode> hashes) {
-        Shard row = view.get().shards().get(shard);
-        if (row == null || row.moving()) {
-            return new LinkedHashSet<>(hashes);
-        }
-        List<String> others =
-                row.copies().stream().filter(server -> !server.equals(self)).toList();
-        return tooRare(hashes, others, row.copies().size(), server -> select(server, UNKEPT, shard, hashes));
-    }
-
-    private Set<HashCode> tooRare(
-            Collection<HashCode> hashes, List<String> asked, int copies, Function<String, List<HashCode>> missingAt) {
-        Map<String, List<HashCode>> answers = calls.answers(asked, missingAt);
+        Map<String, List<HashCode>> answers = calls.answers(members, server -> missing(server, shard, listed));
         Multiset<HashCode> missed = HashMultiset.create(Iterables.concat(answers.values()));
-        return hashes.stream()
-                .filter(hash -> answers.size() - missed.count(hash) <= copies / 2)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        return listed.stream()
+                .distinct()
+                .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
+                .toList();
     }
 
     /** On a leader: whether commits rest on a hollow copy that has yet to save one of these. */

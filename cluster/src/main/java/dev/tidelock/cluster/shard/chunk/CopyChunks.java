@@ -42,7 +42,7 @@ public final class CopyChunks implements ChunkSink {
 
     /** See {@link dev.tidelock.replication.StateMachine#gather}. */
     public interface Gatherer {
-        CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe);
+        CompletableFuture<Boolean> gather(List<HashCode> missing, long index);
     }
 
     private interface Work<T> {
@@ -66,8 +66,8 @@ public final class CopyChunks implements ChunkSink {
         this.gatherer = gatherer;
     }
 
-    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
-        return gatherer.gather(missing, index, onSafe);
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+        return gatherer.gather(missing, index);
     }
 
     /** The copy has opened its files, perhaps not for the first time. */

@@ -64,7 +64,7 @@ public final class Copy implements LocalCopy, ChunkHolder {
         reporter = new CopyReporter(this, lead, context);
         chunks = new CopyChunks(
                 hash -> context.transfers().fetch(shard, hash),
-                (missing, index, onSafe) -> repair().gather(missing, index, onSafe));
+                (missing, index) -> repair().gather(missing, index));
         repair = new ChunkRepair(this, chunks, context.transfers());
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())

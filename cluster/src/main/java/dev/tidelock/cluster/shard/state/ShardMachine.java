@@ -269,8 +269,8 @@ public final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index, Runnable onSafe) {
-        return chunks.gather(missing, index, onSafe);
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+        return chunks.gather(missing, index);
     }
 
     /** Runs a turn of an engine on a copy of the state, and throws both away. It keeps the compiled expressions. Any thread. */

@@ -62,7 +62,7 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
 
     /** Gives one of the shards, each in turn, a new leader. What the old one had not logged is lost, and its clients are sent away. */
     public void failOver() {
-        Iterables.get(shards.values(), failovers++ % shards.size()).failOver();
+        List.copyOf(shards.values()).get(failovers++ % shards.size()).failOver();
     }
 
     /** One shard. Records commit at once, and frames go straight to the other engine. */

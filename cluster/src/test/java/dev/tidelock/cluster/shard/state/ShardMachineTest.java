@@ -255,7 +255,7 @@ class ShardMachineTest {
                     this,
                     new Feeds(() -> 0),
                     spillSpace,
-                    new CopyChunks(_ -> new byte[0], (_, _, _) -> new CompletableFuture<>()));
+                    new CopyChunks(_ -> new byte[0], (_, _) -> new CompletableFuture<>()));
         }
 
         byte[] turn() {
