@@ -14,11 +14,12 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * A copy returns to a backlog, with its disk or with none, and the other follower dies as it begins to fetch that. If it then becomes
+ * A copy returns to a backlog, with its disk or with none, and the other follower dies as it begins to fetch that, or even before it wakes. If it then becomes
  * hollow, the shard must commit again. If it had its disk, the leader then loses its own, and the audit must still find every item.
  */
 final class Rebuild {
     private static final long PATIENCE_NANOS = 10_000 * MILLISECOND;
+    private static final long SLEEP_NANOS = 8_000 * MILLISECOND;
 
     private final Stage stage;
     private final World world;
@@ -45,16 +46,25 @@ final class Rebuild {
         Machine returning = followers.getFirst();
         Path folder = Machine.folderOf(queue.shard());
         boolean emptied = world.chance(0.5);
-        returning.kill();
+        boolean late = !emptied && world.chance(0.5);
+        if (late) {
+            returning.program().pause(SLEEP_NANOS);
+        } else {
+            returning.kill();
+        }
         audit.putMany();
         if (emptied) {
             returning.putBack(Machine.DATA, Map.of());
         }
-        returning.start();
-        boolean hollow = holdUpFetch(returning, folder, followers.getLast()::kill);
+        if (late) {
+            followers.getLast().kill();
+        } else {
+            returning.start();
+        }
+        boolean hollow = holdUpFetch(returning, folder, late ? () -> {} : followers.getLast()::kill);
         returning.disk.heal();
         if (hollow) {
-            world.note(emptied ? "emptied copy is hollow" : "lagging copy is hollow", returning);
+            world.note(emptied ? "emptied copy is hollow" : late ? "late copy is hollow" : "lagging copy is hollow", returning);
             if (emptied || world.chance(0.3)) {
                 audit.putOne();
             } else {
