@@ -572,5 +572,10 @@ No second model had read these when they were made.
 | Test | Why it changed | Now |
 |---|---|---|
 | `RandomConnectorsTest.everyKindOfChannelIsDrawn` | Bags and pools have a generator of their own, so that the seeds that other tests name keep their connectors. | Each kind of channel must be drawn by one of the two generators. |
+
+## Copies that return late
+
+| Test | Why it changed | Now |
+|---|---|---|
 | `BacklogCopyTest.aShardThatWaitsForAChunkOfASilentServerSaysSoAndCanBeRecovered` | It kept a copy from becoming hollow by killing the follower that it would have asked. It now needs to ask nobody. | The cluster is at level 2, where no copy becomes hollow. The assertions are the same. |
 | The Raft simulator's `CHUNKS_REPLACE_THE_LOG`, and its planted `hollow-out-a-log` | A die said whether the others had a draft's chunks, through a callback that is gone. | The referee counts the acknowledgements that it overhears, and a copy gets only the chunks that a running copy has. |
