@@ -235,7 +235,11 @@ class ChunksTest {
         String failed = cluster.others(leader).getLast();
         cluster.mute(leader, late);
         // It is to have the items only in its log.
-        disk(failed).inject(call -> call.operation() == Operation.WRITE && call.path().toString().contains("/snapshots/") ? Fault.ERROR : Fault.NONE);
+        disk(failed)
+                .inject(call -> call.operation() == Operation.WRITE
+                                && call.path().toString().contains("/snapshots/")
+                        ? Fault.ERROR
+                        : Fault.NONE);
         for (int record = 0; record < 60; record++) {
             cluster.commit(1, 64 << 10);
         }
@@ -250,14 +254,20 @@ class ChunksTest {
         cluster.commit(5);
         assertThat(cluster.server(late).group().isHollow()).isTrue();
         Ledger hollow = cluster.server(late).ledger();
-        eventually(() -> assertThat(hollow.numbers()).isEqualTo(cluster.server(leader).ledger().numbers()));
-        eventually(() -> assertThat(hollow.gatherings).filteredOn(each -> !each.done().isDone()).hasSize(1));
+        eventually(() -> assertThat(hollow.numbers())
+                .isEqualTo(cluster.server(leader).ledger().numbers()));
+        eventually(() -> assertThat(hollow.gatherings)
+                .filteredOn(each -> !each.done().isDone())
+                .hasSize(1));
 
         cluster.kill(leader);
         disk(leader).delete(cluster.folder(leader));
         cluster.start(leader, failed);
         Ledger whole = cluster.server(failed).ledger();
-        Ledger.Gathering filling = hollow.gatherings.stream().filter(each -> !each.done().isDone()).findFirst().orElseThrow();
+        Ledger.Gathering filling = hollow.gatherings.stream()
+                .filter(each -> !each.done().isDone())
+                .findFirst()
+                .orElseThrow();
         eventually(() -> assertThat(whole.chunks()).containsAll(filling.missing()));
         for (HashCode hash : filling.missing()) {
             var _ = hollow.files().put(whole.files().read(hash));

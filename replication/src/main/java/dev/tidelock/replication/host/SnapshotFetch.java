@@ -148,8 +148,7 @@ final class SnapshotFetch {
             // Chunks that the group is done with must not keep out their successors, which a majority has.
             run.storage.chunks().sweep(listed, run.storage.chunks().mark());
         }
-        CompletableFuture<Boolean> gathering =
-                run.setting.machine.gather(missing, checkpoint.index());
+        CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing, checkpoint.index());
         running.gathering = gathering;
         running.arrived = checkpoint;
         var _ = gathering.whenComplete((gathered, failure) -> run.offLoop(writer, () -> {

@@ -1,6 +1,5 @@
 package dev.tidelock.replication.raft;
 
-import dev.tidelock.replication.raft.Message.Committed;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
@@ -9,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.replication.raft.Message.Absent;
 import dev.tidelock.replication.raft.Message.Append;
 import dev.tidelock.replication.raft.Message.Ballot;
+import dev.tidelock.replication.raft.Message.Committed;
 import dev.tidelock.replication.raft.Message.Fetch;
 import dev.tidelock.replication.raft.Message.Lodge;
 import dev.tidelock.replication.raft.Message.Lodged;
@@ -49,7 +49,7 @@ public record Envelope(String groupId, Message message) {
                         .position(m.previous())
                         .historyIfAny(m.history())
                         .entries(m.entries())
-.addedFlag(m.restsOnHollow());
+                        .addedFlag(m.restsOnHollow());
             case Saved m -> out.kind('s').numbers(m.term(), m.index()).addedFlag(m.hollow());
             case Mismatch m ->
                 out.kind('m').numbers(m.term(), m.previousIndex()).position(m.hint());
@@ -102,7 +102,13 @@ public record Envelope(String groupId, Message message) {
             case 's' -> new Saved(in.readLong(), in.readLong(), reader.added() != 0);
             case 'm' -> new Mismatch(in.readLong(), in.readLong(), reader.position());
             case 'o' ->
-                new Offer(in.readLong(), reader.position(), reader.history(), reader.added(), reader.added() != 0, reader.added() != 0);
+                new Offer(
+                        in.readLong(),
+                        reader.position(),
+                        reader.history(),
+                        reader.added(),
+                        reader.added() != 0,
+                        reader.added() != 0);
             case 'c' -> new Committed(reader.position(), reader.history());
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());

@@ -49,10 +49,10 @@ public final class Hollow {
     /** For a snapshot that the log does not lead up to. */
     void consider(Offer offer) {
         awaited = offer.awaited();
-        boolean early = awaited
-                && (offer.whole() || raft.log.last().equals(Position.EMPTY))
-                && raft.host.hasNoEarlierRelease();
-        // No log follows a draft before the base. The latest is followed by the least, and is the one that the offer speaks for.
+        boolean early =
+                awaited && (offer.whole() || raft.log.last().equals(Position.EMPTY)) && raft.host.hasNoEarlierRelease();
+        // No log follows a draft before the base. The latest is followed by the least, and is the one that the offer
+        // speaks for.
         raft.host.dropDraftBefore(early ? offer.snapshot().index() : offer.baseIndex());
         if (early && !lacksChunks) {
             raft.host.earlyInstall(offer.snapshot().index()).ifPresent(install -> {

@@ -1,6 +1,5 @@
 package dev.tidelock.replication.raft;
 
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.replication.GroupStatus;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,8 +215,8 @@ public final class Leader {
 
     private long reachedByQuorum(ToLongFunction<Progress> index) {
         return log.members()
-                .reachedByQuorum(server ->
-                        server.equals(raft.self) ? log.savedIndex() : index.applyAsLong(follower(server)));
+                .reachedByQuorum(
+                        server -> server.equals(raft.self) ? log.savedIndex() : index.applyAsLong(follower(server)));
     }
 
     private Progress follower(String server) {
@@ -244,8 +244,7 @@ public final class Leader {
 
     private void track(String server) {
         if (!server.equals(raft.self)) {
-            followers.computeIfAbsent(
-                    server, _ -> new Progress(server, term, raft, () -> awaits(server)));
+            followers.computeIfAbsent(server, _ -> new Progress(server, term, raft, () -> awaits(server)));
         }
     }
 

@@ -28,7 +28,8 @@ public sealed interface Message {
             List<Entry> entries,
             long commitIndex,
             @Nullable History history,
-            boolean restsOnHollow) implements InTerm {}
+            boolean restsOnHollow)
+            implements InTerm {}
 
     /** The follower's disk has the leader's log up to the index. It may be {@link Hollow}. */
     record Saved(long term, long index, boolean hollow) implements InTerm {}
@@ -43,7 +44,8 @@ public sealed interface Message {
      * @param awaited whether the leader can commit nothing without followers that need it
      * @param whole see {@link Hollow#areCommitsWhole}
      */
-    record Offer(long term, Position snapshot, History history, long baseIndex, boolean awaited, boolean whole) implements InTerm {}
+    record Offer(long term, Position snapshot, History history, long baseIndex, boolean awaited, boolean whole)
+            implements InTerm {}
 
     /** The leader has stopped leading. If it names a successor, that one has its whole log and campaigns at once. */
     record Resign(long term, String successor) implements InTerm {}

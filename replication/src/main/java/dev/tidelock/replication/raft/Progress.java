@@ -139,7 +139,15 @@ final class Progress {
         // A follower that keeps up has compared the two already.
         boolean shows = matchIndex == 0 || probing || (entries.isEmpty() && sentIndex() < log.commitIndex());
         History shown = shows ? raft.history() : null;
-        host.send(server, new Append(term, log.positionAt(nextIndex - 1), entries, log.commitIndex(), shown, !raft.hollow().areCommitsWhole()));
+        host.send(
+                server,
+                new Append(
+                        term,
+                        log.positionAt(nextIndex - 1),
+                        entries,
+                        log.commitIndex(),
+                        shown,
+                        !raft.hollow().areCommitsWhole()));
         if (!entries.isEmpty()) {
             long bytes = 0;
             for (Entry entry : entries) {
@@ -164,7 +172,13 @@ final class Progress {
         if (nextIndex <= log.baseIndex()) {
             host.send(
                     server,
-                    new Message.Offer(term, log.snapshot(), raft.history(), log.baseIndex(), awaited.getAsBoolean(), raft.hollow().areCommitsWhole()));
+                    new Message.Offer(
+                            term,
+                            log.snapshot(),
+                            raft.history(),
+                            log.baseIndex(),
+                            awaited.getAsBoolean(),
+                            raft.hollow().areCommitsWhole()));
         } else {
             send(List.of());
         }

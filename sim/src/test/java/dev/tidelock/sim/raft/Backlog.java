@@ -1,6 +1,5 @@
 package dev.tidelock.sim.raft;
 
-import java.util.function.Predicate;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -171,7 +171,8 @@ final class Referee {
                 wholeThrough.merge(from, saved.index(), Math::max);
             }
         } else if (message instanceof Message.Append append) {
-            wholeThrough.merge(from, append.previous().index() + append.entries().size(), Math::max);
+            wholeThrough.merge(
+                    from, append.previous().index() + append.entries().size(), Math::max);
         } else if (message instanceof Message.Offer offer) {
             overhearOffer(from, to, offer);
         } else if (message instanceof Message.Committed) {

@@ -63,8 +63,7 @@ public final class Copy implements LocalCopy, ChunkHolder {
         terms = new EngineTerms(this, lead, heap, context);
         reporter = new CopyReporter(this, lead, context);
         chunks = new CopyChunks(
-                hash -> context.transfers().fetch(shard, hash),
-                (missing, index) -> repair().gather(missing, index));
+                hash -> context.transfers().fetch(shard, hash), (missing, index) -> repair().gather(missing, index));
         repair = new ChunkRepair(this, chunks, context.transfers());
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard.warm;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Leadership;

@@ -64,7 +64,9 @@ final class Rebuild {
         boolean hollow = holdUpFetch(returning, folder, late ? () -> {} : followers.getLast()::kill);
         returning.disk.heal();
         if (hollow) {
-            world.note(emptied ? "emptied copy is hollow" : late ? "late copy is hollow" : "lagging copy is hollow", returning);
+            world.note(
+                    emptied ? "emptied copy is hollow" : late ? "late copy is hollow" : "lagging copy is hollow",
+                    returning);
             if (emptied || world.chance(0.3)) {
                 audit.putOne();
             } else {
