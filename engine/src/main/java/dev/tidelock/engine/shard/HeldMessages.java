@@ -1,5 +1,6 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.engine.store.PartStore;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
@@ -41,8 +42,8 @@ final class HeldMessages {
     }
 
     /** Returns false if the message need not wait. */
-    boolean hold(String name, int peer, Messages.Message message) {
-        Connector connector = connectors.get(name);
+    boolean hold(PartStore part, int peer, Messages.Message message) {
+        Connector connector = connectors.isEmpty() ? null : connectors.get(part.part().connector());
         if (connector == null) {
             return false;
         }

@@ -188,7 +188,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void receive(int peer, Messages.Message message) {
         AssembledPart part = parts.get(message.getDeployment());
-        if (part == null || !held.hold(part.store.part().connector(), peer, message)) {
+        if (part == null || !held.hold(part.store, peer, message)) {
             deliver(peer, message);
         }
     }

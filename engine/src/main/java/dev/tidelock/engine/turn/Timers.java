@@ -18,7 +18,7 @@ public final class Timers {
 
     private static final int GRACES_IN_A_TURN = 4096;
 
-    public final class Timer {
+    public final class Timer implements Comparable<Timer> {
         private final long order = ++made;
         private final @Nullable PartId part = owner.get();
 
@@ -39,6 +39,12 @@ public final class Timers {
             return isStarted ? Math.max(0, nanos - nowNanos) : nanos;
         }
 
+        /** Of two that have started, the one that is due first. */
+        @Override
+        public int compareTo(Timer other) {
+            return nanos == other.nanos ? Long.compare(order, other.order) : Long.compare(nanos, other.nanos);
+        }
+
         public void cancel() {
             if (work != null) {
                 work = null;
@@ -48,8 +54,7 @@ public final class Timers {
     }
 
     private final List<Timer> unstarted = new ArrayList<>();
-    private final PriorityQueue<Timer> started = new PriorityQueue<>(
-            Comparator.<Timer>comparingLong(timer -> timer.nanos).thenComparingLong(timer -> timer.order));
+    private final PriorityQueue<Timer> started = new PriorityQueue<>();
 
     // Their delays are equal, so they end in the order in which they began.
     private final List<Timer> unstartedGraces = new ArrayList<>();
