@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Samples one term's parts, piece by piece, so that the engine serves its clients in between. Any thread may call. */
 public final class PartSamples {
     /** Each new report lets a sample stand for so much longer, which keeps monitoring to a small share of a core. */
-    private static final long STANDS_NANOS_A_REPORT = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long STANDS_NANOS_A_REPORT = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long STANDS_NANOS_AT_MOST = TimeUnit.MILLISECONDS.toNanos(2500);
 
