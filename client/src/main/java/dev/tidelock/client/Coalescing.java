@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
  * about as much as a message. The client's threads and a server's use it; it is no part of the client's API. See journal/crowds.md.
  */
 public final class Coalescing implements SelectStrategy {
-    private static final long GAP_NANOS = 1_500_000;
+    private static final long GAP_NANOS = 3_000_000;
 
     private final BooleanSupplier crowded;
     private long wokeNanos = System.nanoTime();

@@ -32,8 +32,8 @@ final class Answers implements Caller {
     /** In a crowd, a reader counts as in full flow with answers this many times as far apart. */
     private static final int SLOWER_IN_A_CROWD = 4;
 
-    /** Few of a crowd's writers have much to gather, so their gap is this many times shorter. See journal/crowds.md. */
-    private static final int SOONER_IN_A_CROWD = 3;
+    /** Few of a crowd's writers have much to gather, so they get this share of the gap. See journal/crowds.md. */
+    private static final double GAP_IN_A_CROWD = 2.0 / 3;
 
     private final Leadership leadership;
     private final @Nullable Partitioning partitioning;
@@ -319,7 +319,7 @@ final class Answers implements Caller {
         }
         if (completions.count() > 0) {
             outcomes.completed().inc(completions.count());
-            long gapNanos = leadership.requestGapNanos() / (crowded.getAsBoolean() ? SOONER_IN_A_CROWD : 1);
+            double gapNanos = leadership.requestGapNanos() * (crowded.getAsBoolean() ? GAP_IN_A_CROWD : 1);
             rest.setRequestGapMs((int) Math.round(gapNanos / 1e6));
         }
         var response = new PortResponse(completions, rest.build());
