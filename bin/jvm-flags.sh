@@ -73,9 +73,13 @@ throughput_flags() {
     g1_flags
     # After a few slow pauses G1 would shrink the young generation to 5% of the heap. Items in flight then survive it,
     # which makes the next pauses slow too. See journal/cost-of-a-put.md.
-    # A small heap that backlogs fill has no room for so large a floor, and would end in full collections.
     heap_limit_mb heap_mb $((ram_mb * heap_millionths / 1000000))
-    flags+=(-XX:+UnlockExperimentalVMOptions "-XX:G1NewSizePercent=$((heap_mb > 2048 ? 40 : 20))")
+    if ((heap_mb > 2048)); then
+      flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40)
+    else
+      # Backlogs fill a small heap with items that die old. It must free them as fast as they come, and keep room to do so.
+      flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=15 -XX:G1MixedGCCountTarget=4)
+    fi
     # A cycle that the code cache starts would shrink a quiet server's heap to a tenth.
     flags+=(-XX:MaxHeapFreeRatio=100)
     # What outlives two collections stays for good. A quiet server would copy it in each pause for minutes.
