@@ -1,9 +1,9 @@
 package dev.tidelock.engine.shard;
 
-import dev.tidelock.engine.store.PartStore;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.PartStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -43,7 +43,8 @@ final class HeldMessages {
 
     /** Returns false if the message need not wait. */
     boolean hold(PartStore part, int peer, Messages.Message message) {
-        Connector connector = connectors.isEmpty() ? null : connectors.get(part.part().connector());
+        Connector connector =
+                connectors.isEmpty() ? null : connectors.get(part.part().connector());
         if (connector == null) {
             return false;
         }

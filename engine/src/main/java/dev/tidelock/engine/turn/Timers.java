@@ -3,7 +3,6 @@ package dev.tidelock.engine.turn;
 import dev.tidelock.engine.PartId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;

@@ -90,8 +90,9 @@ public final class ChunkStore implements Closeable {
                 file.sync();
             }
             publish(draft, hash);
-        } finally {
+        } catch (IOException | RuntimeException e) {
             disk.delete(draft);
+            throw e;
         }
         return hash;
     }
