@@ -196,7 +196,9 @@ final class HistoryOracle {
         BigDecimal key = keyOf(chosen.operations().getLast().value());
         if (key != null) {
             List<Step> expected = all.stream()
-                    .filter(step -> step.operations().stream().anyMatch(each -> key.equals(keyOf(each.value()))))
+                    .filter(step -> step.operations().stream()
+                            .anyMatch(each ->
+                                    keyOf(each.value()) instanceof BigDecimal other && key.compareTo(other) == 0))
                     .toList();
             List<Step> byKey = find(parts, List.of(key), null);
             checkState(byKey.equals(expected), "key %s finds %s, and not %s", key, byKey, expected);
