@@ -579,3 +579,13 @@ No second model had read these when they were made.
 |---|---|---|
 | `BacklogCopyTest.aShardThatWaitsForAChunkOfASilentServerSaysSoAndCanBeRecovered` | It kept a copy from becoming hollow by killing the follower that it would have asked. It now needs to ask nobody. | The cluster is at level 2, where no copy becomes hollow. The assertions are the same. |
 | The Raft simulator's `CHUNKS_REPLACE_THE_LOG`, and its planted `hollow-out-a-log` | A die said whether the others had a draft's chunks, through a callback that is gone. | The referee counts the acknowledgements that it overhears, and a copy gets only the chunks that a running copy has. |
+
+## The container release
+
+`examples/release` has new ports, since firms now ask by calls.
+
+| Test | Now |
+|---|---|
+| `release_under_kills` | It has the same kills, containers and lease. It also cancels at each stage, and checks the fit, each firm's replies and the history. |
+| `repeated_approval_releases_next_visit` | A job no longer shows its approval. So the second visit must give no job before its own approval, and one after it. |
+| `healthy_workflows_raise_alerts` | Only its items have the new shape. |

@@ -22,4 +22,4 @@ supply the libraries. They still do, so only a run on the default ports shows wh
 An `export` in the tutorial would have mended that page alone. Always trying 7403 and 7406 could reach another cluster. So the others are tried only if
 the folder's first server has the default address, and only while their recorded processes run. The libraries read no folder, and need the addresses.
 
-Two rough edges remain. `purge` asks for consent before it looks the buffer up. And a pool of idle resources, as in `examples/release`, is listed as a backlog.
+One rough edge remains. `purge` asks for consent before it looks the buffer up.

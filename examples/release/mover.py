@@ -4,16 +4,18 @@ import time
 
 import tidelock
 
-MOST_TONNES = 30
 
-
-def move(job: tidelock.Job) -> str:
+def move(job: tidelock.Job) -> dict[str, str] | None:
     booking = job.value
-    _, carrier = booking["approvals"]
-    if carrier["tonnes"] > MOST_TONNES:
-        raise ValueError(f"{booking['crane']} cannot lift {carrier['tonnes']} tonnes")
-    time.sleep(0.1)  # The crane's work. If this worker dies here, another does it again.
-    return f"on {booking['truck']}"
+    if booking["asked"].get("damaged"):
+        raise ValueError(f"{booking['crane']['id']} cannot lift a damaged container")
+    done = time.monotonic() + booking["asked"].get("seconds", 0.1)
+    while time.monotonic() < done:  # The crane's work. If this worker dies here, another does it again.
+        if job.cancelled:
+            print("stopped", booking["key"], flush=True)
+            return None
+        time.sleep(0.05)
+    return {kind: booking[kind]["id"] for kind in ("berth", "crane", "truck")}
 
 
 with tidelock.connect() as cluster:

@@ -9,24 +9,28 @@ def case() -> Verdict:
     with Cluster(1) as c:
         c.cli("deploy", "examples/release/release.treo", "--param", "deadline=4h", "--param", "lease=1h").check()
         for kind in "berth", "crane", "truck":
-            c.call("put", {"port": f"release/{kind}", "client": "yard", "seq": 1, "values": [1, 2]}).check()
+            two = [{"id": f"{kind} {number}", "terminal": "north", "tonnes": 30} for number in (1, 2)]
+            c.call("put", {"port": f"release/{kind}", "client": "yard", "seq": 1, "values": two}).check()
 
-        def approve(party: str, seq: int, visit: int) -> None:
-            c.put(f"release/{party}", party, seq, {"container": "MSKU 123", "visit": visit}).check()
+        def approve(seq: int, visit: int) -> None:
+            c.put("release/customs", "customs", seq, {"firm": "acme", "visit": f"MSKU 123 #{visit}"}).check()
 
-        def move(seq: int) -> list[int]:
-            """Does the next job, and gives the visits that its two approvals are for."""
-            job = c.take("release/work", "mover", seq, timeoutMs=30000).check().value
-            c.put("release/result", "mover", seq, {"ticket": job["ticket"], "value": "moved"}).check()
-            return [approval["visit"] for approval in job["job"]["approvals"]]
+        def move(seq: int, wait_ms: int) -> str | None:
+            """Does the next job, and gives its visit."""
+            if not (taken := c.take("release/work", "mover", seq, timeoutMs=wait_ms)).ok:
+                return None
+            c.put("release/result", f"mover-{seq}", 1, {"ticket": taken.value["ticket"], "value": "moved"}).check()
+            return str(taken.value["job"]["visit"])
 
         for seq in 1, 2:
-            approve("customs", seq, 1)
+            approve(seq, 1)
         for visit in 1, 2:
-            approve("carrier", visit, visit)
-        approve("customs", 3, 2)
-        moved = [move(1), move(2)]
-    return moved == [[1, 1], [2, 2]], f"the visits that customs and the carrier had approved for each move: {moved}"
+            asked = {"visit": f"MSKU 123 #{visit}", "terminal": "north", "tonnes": 20}
+            c.put("release/ask", "acme", visit, asked).check()
+        moved = [move(1, 30000), move(2, 2000)]
+        approve(3, 2)
+        moved.append(move(3, 30000))
+    return moved == ["MSKU 123 #1", None, "MSKU 123 #2"], f"two moves before the second approval, one after: {moved}"
 
 
 if __name__ == "__main__":
