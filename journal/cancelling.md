@@ -17,6 +17,11 @@ a cancel must take exactly what came before it, while items lie on disk and roun
   Results that are under way now all come first, and a cancel waits for a step that also brings a job.
 - Two faults were the model's: its "no change" removed entry -1, which had become the first piece, and its hash left out the key of an empty piece.
 
+## A cancel behind a full group
+
+A full group is not cancelled, and moves to the next buffer in a later step. In `examples/release`, one `cancel` wired to all three stages missed 245 of 3,000 requests whose approval raced it.
+The example now passes the `join`'s `cancelled` on as the next stage's `cancel`, at a lower priority than the full groups. That missed none of 3,000.
+
 ## What remains
 
 `bench` does not check a cancellable buffer while it runs, and `verify` does so only from a history. The reference lets a cancelled job's `extend` complete or be refused; the cluster simulator checks which.

@@ -252,7 +252,7 @@ final class DataFlow {
                 .boxed()
                 .sorted(Comparator.<Integer, Boolean>comparing(
                                 wire -> !wiring.wire(wire).writes())
-                        .thenComparing(wire -> wiring.wire(wire).index()))
+                        .thenComparingInt(wire -> wiring.wire(wire).index()))
                 .toList();
         Map<Integer, Map<Integer, Value>> entering = new HashMap<>();
         boolean room = true;
