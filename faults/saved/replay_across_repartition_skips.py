@@ -4,7 +4,7 @@
 It stops after 30 of its 60 records, and those are taken. The connector goes from two partitions to three, or with
 --way gets another key, its first partitions, or none. The writer then replays its input.
 With --control the deploy changes nothing.
-After a refusal, the command must refuse that name too, and a new name must be able to replay."""
+After a refusal, HTTP and the command must refuse that name too, and a new name must be able to replay."""
 
 from harness.cluster import QUEUE, Cluster, Verdict, options, require, run
 from harness.services import execute
@@ -45,10 +45,13 @@ def case() -> Verdict:
             return "import" in change.text, change.last_line
         if (replay := execute(c, "python", WRITER, RECORDS)).code:
             lines = '{"n": 0, "half": 0}\n'
+            port = "q@0/in" if after else "q/in"
+            http = [c.call("resume", {"port": port, "client": name, "replays": True}) for name in ("import", "other")]
             put = "put", "q/in", "--seq", 1, "--client"
             codes = [c.cli(*put, name, feed=lines).code for name in ("import", "new")]
             only_new = bool(codes[0]) and not codes[1] and len(take_all()) == 1
-            return "partition" in replay.last_line.lower() and only_new, f"{replay.last_line}; exit codes {codes}"
+            only_new &= [answer.status for answer in http] == [412, 200]
+            return "partition" in replay.last_line.lower() and only_new, f"{replay.last_line}; exits {codes}; {http}"
         got += take_all()
     lost, twice = RECORDS - len(set(got)), len(got) - len(set(got))
     return not lost and not twice, f"the replay succeeded: of {RECORDS} records, {lost} were lost and {twice} put twice"

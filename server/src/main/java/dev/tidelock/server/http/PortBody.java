@@ -118,7 +118,7 @@ final class PortBody {
             case "port", "client" -> name(parser, name, body);
             case "generation", "to" -> textOrNumber(parser, name);
             case "where" -> requireString(parser, name).getText();
-            case "peek", "stay", "confirm", "acknowledge", "throwaway" -> requireBoolean(parser, name);
+            case "peek", "replays", "stay", "confirm", "acknowledge", "throwaway" -> requireBoolean(parser, name);
             default -> wholeNumber(parser, name);
         };
     }
