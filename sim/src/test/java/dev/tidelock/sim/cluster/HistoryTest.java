@@ -39,9 +39,9 @@ class HistoryTest {
                 .allMatch(count -> count != null && count > 0);
     }
 
-    /** The first two lacked a put that a reason had taken along. The others had a client's puts out of order. */
+    /** The first two lacked a put that a reason had taken along. The next two had a client's puts out of order. The checker was wrong about the last. */
     @ParameterizedTest
-    @ValueSource(longs = {1354, 2266, 1475, 2995})
+    @ValueSource(longs = {1354, 2266, 1475, 2995, 5029})
     void seedsThatOnceFailed(long seed) {
         assertThat(Simulation.runRecorded(seed).counters()).containsKey("operation is recorded");
     }

@@ -68,6 +68,7 @@ public final class Search {
     private final Enumerator enumerator;
     private final Foresight foresight;
     private final Options options;
+    private final SeenTickets tickets;
     private final @Nullable Rest rest;
     private final List<Made> made = new ArrayList<>();
     private final BitSet dirtyRegions = new BitSet();
@@ -86,7 +87,7 @@ public final class Search {
      */
     public Search(Wiring wiring, Items items, List<Client> clients, long arrivalBoundNs, boolean drained) {
         layout = new Layout(wiring);
-        SeenTickets tickets = new SeenTickets(wiring, clients);
+        tickets = new SeenTickets(wiring, clients);
         schedule = new Schedule(wiring, clients, arrivalBoundNs);
         store = new Store(wiring, items, tickets, clients);
         fatesAreGuesses = wiring.has(Values::regroups) && !Fates.areCertain(wiring, clients);
@@ -102,6 +103,7 @@ public final class Search {
     /** Lets those items leave their buffers and cells at any time, since an operator has ordered them set aside. */
     public void allowLetters(List<Item> ordered) {
         options.ordered = List.copyOf(ordered);
+        options.incomplete |= ordered.stream().anyMatch(letter -> tickets.mayBeUncounted(letter.value()));
     }
 
     /**

@@ -58,6 +58,13 @@ final class SeenTickets implements KeyedModel.Tickets {
         return areInOrder && all.size() <= byAttempt.size();
     }
 
+    /** Whether it holds a retry that may be given again. If it is a dead letter, its ticket has no place here. */
+    boolean mayBeUncounted(Value item) {
+        return anyConfirms
+                && Values.exactTree(item).findParents("ticket").stream()
+                        .anyMatch(work -> work.path("attempt").asInt() > 1);
+    }
+
     @Override
     public Value of(long id, Value job, int attempt, int uncounted) {
         List<Value> seen = byAttempt.get(Values.mix(Values.key(job), attempt));
