@@ -335,8 +335,8 @@ public final class ClientLane extends Lane {
         long first = firstForBallot();
         long limit = cursor < closedLimit ? first : Math.min(limit(), first + mostPuts);
         long seq = first;
-        for (Request put; seq < limit && (put = waiting.own(seq)).isPatient(); seq++) {
-            fingerprints.accept(put.fingerprint);
+        for (; seq < limit && waiting.own(seq).isPatient(); seq++) {
+            fingerprints.accept(waiting.own(seq).fingerprint);
         }
         if (seq > first) {
             castLimit = seq;
@@ -355,7 +355,7 @@ public final class ClientLane extends Lane {
         port.countLiveBallots(-1, null);
     }
 
-    /** @param limit what {@link #enterBallot} returned */
+    /** The ballot is over for which {@link #enterBallot} returned that limit. */
     public void leaveBallot(long limit) {
         closedLimit = limit;
         if (--ballots > 0) {
