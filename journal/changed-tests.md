@@ -589,3 +589,10 @@ No second model had read these when they were made.
 | `release_under_kills` | It has the same kills, containers and lease. It also cancels at each stage, and checks the fit, each firm's replies and the history. |
 | `repeated_approval_releases_next_visit` | A job no longer shows its approval. So the second visit must give no job before its own approval, and one after it. |
 | `healthy_workflows_raise_alerts` | Only its items have the new shape. |
+
+## Cancelling
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `InheritanceTest.aBagOrAPoolCrossesByItsNameAlone` | It wanted `--keep` offered where no buffer could take the items. | That refusal must offer only `--drop`. |
+| `RoutingClient` | It repeated a resume with the same generation for ever, after new partitions had ended that one. HTTP, which it stands for, draws one for each call. | Each try has its own generation. It must still get an answer, with the right `seq`. |

@@ -275,14 +275,24 @@ public final class Succession {
 
     /** The new holder with that buffer or cell, if it can hold what the old one does, puts can reach it and it takes over from none. */
     public Optional<Holder> vacant(Holder before, String name) {
+        return vacant(before).filter(holder -> holder.hasSlot(name)).findAny();
+    }
+
+    /** Whether it is a keyed buffer, and no free one of the new connector has its kind, key and ends. */
+    public boolean lacksItsSort(Holder before) {
+        return profiles.containsKey(before)
+                && profiles.get(before).keyed() != null
+                && vacant(before).findAny().isEmpty();
+    }
+
+    private Stream<Holder> vacant(Holder before) {
         List<String> sorts =
                 oldProfiles(before::equals).stream().map(Profile::sort).toList();
         return next.profiles.stream()
                 .filter(profile -> before.kind() == End.Kind.CELL || sorts.contains(profile.sort()))
                 .filter(profile -> profile.circuit() == NO_CIRCUIT && pairing.partner(profile) == null)
                 .map(Profile::holder)
-                .filter(holder -> holder.kind() == before.kind() && holder.hasSlot(name))
-                .findAny();
+                .filter(holder -> holder.kind() == before.kind());
     }
 
     /** The chosen old holders, and all that are upstream or downstream of them. */

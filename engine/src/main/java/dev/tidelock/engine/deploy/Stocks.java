@@ -167,7 +167,7 @@ public final class Stocks {
                 run.add(List.of(EndStore.filling(move.end(), open(Objects.requireNonNull(move.letter())), 0)));
             } else if (stored.keyed() != null) {
                 KeyedStore buffer = stored.keyed();
-                boolean emptied = buffer.log != null && move.count() == 0 && buffer.held() > 0;
+                boolean emptied = move.count() == 0 && buffer.held() > 0;
                 run.add(emptied ? buffer.describeEmptiedFor(move.end()) : buffer.describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {
                 run.add(portion == Portion.STOCK ? List.of() : List.of(orphan(stored, scratch)));

@@ -265,13 +265,16 @@ public final class KeyedStore {
         return Iterables.concat(runs);
     }
 
-    /** As {@link #describeFor}, for a log whose items are dropped. Its offsets go on, and so do the subscribers that it holds items for. */
+    /** As {@link #describeFor}, if its items are dropped. Only a log hands anything on: its offsets, and the subscribers that it holds items for. */
     public Iterable<Effect> describeEmptiedFor(int face) {
+        if (log == null) {
+            return List.of();
+        }
         List<Effect> effects = new ArrayList<>();
         long next = outer.getFirst().items().end();
         effects.add(new Effect.Restart(queueAt(face, 0), next));
         describeTable(face, effects::add);
-        long newestMillis = requireNonNull(log).newestMillis();
+        long newestMillis = log.newestMillis();
         effects.add(new Effect.LogTimes(face, newestMillis, newestMillis));
         log.cursors().stream()
                 .filter(Effect.Subscribe::holds)

@@ -202,6 +202,9 @@ final class CarryOver {
                 .findFirst();
         if (missing.isPresent()) {
             losses.add(holds + ", and the new connector has no " + missing.get() + " that is free for them");
+        } else if (heir == null && succession.lacksItsSort(before)) {
+            losses.add("%s, and the new connector has no free buffer of its kind and key [%s]"
+                    .formatted(holds, flags(DROP, before)));
         } else if (heir == null) {
             losses.add("%s, and %s [%s or %s]"
                     .formatted(holds, match.remark(), flags("--keep '%s=NEW'", before), flags(DROP, before)));

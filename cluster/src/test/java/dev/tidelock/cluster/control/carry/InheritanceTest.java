@@ -59,7 +59,8 @@ class InheritanceTest {
         assertThat(Bequest.of(before, before.replace("9>", "8>"), "in->x").places())
                 .containsOnly(entry("in->x", "in->x"));
         assertRefused(Bequest.of(before, before.replace("x", "z"), "in->x"), "--keep 'in->x=NEW'");
-        assertRefused(Bequest.of(before, before.replace(holder, "fifo<9>(in, x)"), "in->x"), "--keep 'in->x=NEW'");
+        assertRefused(
+                Bequest.of(before, before.replace(holder, "fifo<9>(in, x)"), "in->x"), "kind and key [--drop 'in->x']");
     }
 
     @Test

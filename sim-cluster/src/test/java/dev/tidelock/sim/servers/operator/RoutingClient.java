@@ -288,7 +288,7 @@ final class RoutingClient {
                 .build();
         Response response = settle(request, SILENCE, false).response();
         if (response != null) {
-            lane.generation = generation;
+            lane.generation = response.getOpened().getGeneration();
             lane.sinceNanos = world.clock.nanos();
             if (response.getOpened().getNextSeq() != lane.seq) {
                 complaint = "a resume gives " + response.getOpened() + " in place of seq " + lane.seq;
@@ -302,9 +302,20 @@ final class RoutingClient {
                 .setClient(name);
     }
 
+    /** Each resume over HTTP draws a generation, since one that has been replaced can never begin again. */
+    private static Request forNextTry(Request request) {
+        Open open = request.getOpen();
+        return open.getResume()
+                ? request.toBuilder()
+                        .setOpen(open.toBuilder().setGeneration(open.getGeneration() + 1))
+                        .build()
+                : request;
+    }
+
     private Word settle(Request request, Duration timeout, boolean repeat) {
         for (boolean inDoubt = repeat; !abandoned && (inDoubt || !stopping); world.rest(300)) {
             CompletableFuture<Response> answer = Client.send(stage, request, timeout);
+            request = forNextTry(request);
             if (!Waiting.done(answer, timeout.plus(SILENCE))) {
                 inDoubt = true;
             } else if (answer.state() == Future.State.SUCCESS) {
