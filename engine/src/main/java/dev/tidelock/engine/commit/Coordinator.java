@@ -107,6 +107,7 @@ public final class Coordinator {
     public boolean hasRoom() {
         return !pausing
                 && !looks.holdsBack()
+                && !decisions.awaitsRoomForCopies()
                 && stepsInFlight < STEPS_IN_FLIGHT
                 && holdsInFlight < HOLDS_IN_FLIGHT
                 && bytesInFlight < BYTES_IN_FLIGHT

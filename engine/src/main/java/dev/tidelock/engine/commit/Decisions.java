@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -53,7 +54,7 @@ final class Decisions {
     private final Relay relay;
     private final EarlyVotes earlyVotes;
     private final BooleanSupplier roundComesSoon;
-    private final Map<RoundId, Kept> kept = new LinkedHashMap<>();
+    private final SequencedMap<RoundId, Kept> kept = new LinkedHashMap<>();
     private final Chore repeat;
     private long copyBytes;
 
@@ -70,6 +71,14 @@ final class Decisions {
     /** Whether participants may {@linkplain DeferredShares defer} another share. One that may not has them log and acknowledge all. */
     boolean hasRoomForCopies() {
         return copyBytes < MOST_COPY_BYTES && region.part.budget.isAmple() && context.host.level() >= COPYING_LEVEL;
+    }
+
+    /**
+     * Whether the copies are at their limit only since their acknowledgements are on their way. Steps then wait for those. Shares that
+     * were logged in full would slow the participants just when the stream is behind, and keep it so.
+     */
+    boolean awaitsRoomForCopies() {
+        return copyBytes >= MOST_COPY_BYTES && !kept.firstEntry().getValue().old;
     }
 
     void announce(RoundId round, int prefix, List<List<Integer>> routes, long itemBytes) {
@@ -100,6 +109,7 @@ final class Decisions {
     void acknowledge(RoundId round, int shard) {
         Kept entry = kept.get(round);
         if (entry != null && entry.routes.remove(shard) != null && entry.routes.isEmpty()) {
+            planAgainIfAwaitingRoom();
             kept.remove(round);
             countCopies(-entry.copyBytes);
             region.part.write(new Effect.Settle(round));
@@ -120,7 +130,14 @@ final class Decisions {
         }
     }
 
+    private void planAgainIfAwaitingRoom() {
+        if (awaitsRoomForCopies()) {
+            region.schedule();
+        }
+    }
+
     private void repeat() {
+        planAgainIfAwaitingRoom();
         kept.forEach((round, entry) -> {
             if (entry.old) {
                 entry.routes.replaceAll((shard, route) -> Objects.requireNonNullElse(topology.routeTo(shard), route));

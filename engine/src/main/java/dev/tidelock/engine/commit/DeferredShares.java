@@ -37,7 +37,7 @@ final class DeferredShares {
     private static final int PATIENT_PERIODS = 10;
 
     /** Of the items that have been answered. They may all have to join one record. */
-    private static final long MOST_BYTES = 3L << 20;
+    private static final long MOST_BYTES = 6L << 20;
 
     private static final int NO_SUPPLIER = -1;
 

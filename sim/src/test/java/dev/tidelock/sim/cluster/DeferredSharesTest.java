@@ -136,6 +136,21 @@ class DeferredSharesTest {
     }
 
     @Test
+    void aStreamThatOutrunsItsAcknowledgementsWaitsForThemAndIsStillLoggedOnce() {
+        stream(50, true);
+        cluster.host(READER).saveMillis = 50;
+        batch = 500;
+        long before = cluster.loggedBytes();
+
+        stream(120, true);
+        batch = 1;
+        stream(300, true);
+
+        assertThat(out.completions()).isGreaterThan(120 * 500);
+        assertThat((double) (cluster.loggedBytes() - before) / (120 * 500)).isLessThan(ITEM_BYTES * 1.25);
+    }
+
+    @Test
     void anItemThatWaitsInABufferIsLoggedOnceToo() {
         Lockstep queue = new Lockstep("(in, out) { fifo<100>(in, out) }", "");
         List<Value> items = items(0, 100);
