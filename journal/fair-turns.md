@@ -73,6 +73,7 @@ A turn fires for about 2 ms, and another follows at once if work is left.
 | Rule | Why |
 |---|---|
 | Each connector gets a slice of 0.5 ms. One that uses it up waits behind those that did not. | A quiet connector is served in the next turn, however many are busy. |
+| Busy connectors together get as long as all other work takes, up to 10 ms a turn. | With one slice each turn, [they starved](bugs/busy-connector-starves-on-full-thread.md). |
 | A search that outlasts a turn starts again on another thread, on a snapshot of the ends. Its step fires if its uses and reasons are unchanged. | Costly expressions and large joins delay only their own region. |
 | Such searches share half of the cores, and a connector gets one core on each shard. `why` runs there too. | They cannot crowd out the loop. |
 | A coordinator has about 131,000 holds in flight at most, and 16,000 in a round. | Under overload, requests wait at their ports and rounds stay short. |

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a turn's time between the parts that have regions to run. Each gets a slice, and one that uses it up waits
  * behind those that did not. So a quiet connector is served in the next turn, however many others are busy.
+ * Busy parts together get as long as all else on the thread takes, or they would starve just when it is short of time.
  */
 public final class Firing {
     private static final int SLICES_IN_A_TURN = 4;
 
     /** Quiet parts may make a turn so many times longer. It takes in all requests that have come, and must keep up with those. */
     private static final int LONGER_FOR_QUIET_PARTS = 5;
+
+    /** So may busy ones. */
+    private static final int LONGER_FOR_BUSY_PARTS = 5;
 
     /** One part's regions that may be able to fire. */
     public final class Queue implements Consumer<Runnable> {
@@ -71,14 +75,19 @@ public final class Firing {
 
     public void run() {
         if (hasWork()) {
-            latestNanos = host.get().nanos();
+            long beganNanos = host.get().nanos();
+            long othersSinceNanos = behind ? latestNanos : beganNanos;
+            latestNanos = beganNanos;
             long endNanos = latestNanos + host.get().turnNanos();
             long quietEndNanos =
                     latestNanos + LONGER_FOR_QUIET_PARTS * host.get().turnNanos();
             while (!quiet.isEmpty() && latestNanos <= quietEndNanos && !journal.isFull()) {
                 runSlice(quiet.remove());
             }
-            // Busy parts have at least one slice, or quiet ones could starve them.
+            if (!busy.isEmpty()) {
+                long mostNanos = LONGER_FOR_BUSY_PARTS * host.get().turnNanos();
+                endNanos = Math.max(endNanos, latestNanos + Math.min(latestNanos - othersSinceNanos, mostNanos));
+            }
             for (boolean first = true;
                     hasWork() && (first || latestNanos < endNanos) && !journal.isFull();
                     first = false) {

@@ -47,6 +47,22 @@ class FiringTest implements Host {
         assertThat(steps[0]).as(Arrays.toString(steps)).isPositive().isBetween(steps[1] - 10, steps[1] + 10);
     }
 
+    @Test
+    void aBusyPartHasHalfOfAThreadThatOtherWorkCouldFill() {
+        int[] steps = new int[1];
+        spin(firing.new Queue(PART), () -> steps[0]++);
+
+        for (int turn = 0; turn < 100; turn++) {
+            nanos += 4_000_000;
+            for (int part = 0; part < 40; part++) {
+                firing.new Queue(PART).accept(() -> nanos += STEP_NANOS);
+            }
+            firing.run();
+        }
+
+        assertThat((double) steps[0] * STEP_NANOS / nanos).isBetween(0.45, 0.55);
+    }
+
     /** Adds a region that always has another step. */
     private void spin(Firing.Queue part, Runnable onStep) {
         part.accept(() -> {
