@@ -87,3 +87,7 @@ Its median load machine had a p50 of 44, as Tidelock's had. Its hottest flow fel
 - **For Quaymark, the uplinks of two connectors.** One order for 70,000 items a second, with four readers, needs 216 MB/s from three machines. Only partitions or more machines for each shard divide that.
 - **For the p99, the hops of a step across a cut,** each of which waits for a core on a machine that its host may have stopped.
 - **For the mean machine, packets.** The tunnels take about 150 µs for each. The server itself is within half again of the skeleton.
+
+## With ballots
+
+**Question.** [Ballots](../docs/internals/ballots.md) halve a far put's crossings at `gate`. Is the typical second's p99 then under 100 on the 80 machines, and is 1,000,000 with partitions held?
