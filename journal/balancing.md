@@ -100,6 +100,23 @@ The higher toll is 0.4 of the part, so a part that is over five eighths of its m
 
 Known and left: a slowed machine's lead is lent and its part then moved 2 s later, which pauses it twice.
 
+### A slow processor, and a crowd of small parts
+
+On 80 machines, one with a slow processor and no steal was full for minutes. The balancer reckoned it at 100 to 130%, like the mean, and gave it part after part. Two of those fell 50 s behind.
+Measured time corrected the reckoning only while no part was moving, and among 80 machines one always is.
+
+| Corrections | That machine's load over the mean, in simulation, if its work takes 1.6 times as long |
+|---|---|
+| Only while nothing moves | 1.93, 1.51, 1.74, 1.90; with four more seeds, 1.85 on average |
+| Always | 1.63, 1.30, 1.48, 2.63 |
+| Always, and as a factor on the machine's capacity (kept) | 1.64, 1.13, 1.06, 1.43; with four more seeds, 1.26 on average |
+
+An added correction does not foresee that a large part costs more there, so the second row once placed the hottest on it.
+
+Under `tenfold` on one machine, the busiest engine ran 92% of the time against a mean of 69, and nothing moved. An engine's time was shared among its parts by their steps, though a quiet or cut part costs ten times as much for each.
+And no part was worth 4% of its machine's work, which a move had to be. Time is now shared by messages and frames too, and the largest parts of a machine may always move.
+In simulation, a machine of equal small parts that loses half its speed ends at 1.36 times the best, where it stayed at 1.74.
+
 ## The rules as built
 
 | Column | Meaning |
@@ -118,7 +135,7 @@ It moves *parts*. A part is all that one shard runs of one connector. A move pau
 | When | It |
 |---|---|
 | For 3 s, a machine has had 50% more than its share, or 20% more and four fifths of what it can take | Relieves it. If that takes several moves, it spends 16 s on bringing every machine within about 7% of its share. A follower's work counts too. |
-| A machine's servers use more processor time than their traffic explains, compared with other machines' | Counts the difference as load. |
+| A machine's servers use more processor time than their traffic explains, compared with other machines' | Gives it that much less. |
 | Another copy's machine has room for a whole shard | Has that copy lead, which moves no data. The lead returns when its home has room. |
 | One connector needs a machine to itself | Leaves it there, and moves the others away: from its leader's machine, and from its followers'. |
 | A machine loses 40% of its processor time, or 5% more than others to its hypervisor | Gives it a smaller share. It earns that back over about a minute once it is well. |

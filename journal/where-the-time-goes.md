@@ -91,3 +91,12 @@ Its median load machine had a p50 of 44, as Tidelock's had. Its hottest flow fel
 ## With ballots
 
 **Question.** [Ballots](../docs/internals/ballots.md) halve a far put's crossings at `gate`. Is the typical second's p99 then under 100 on the 80 machines, and is 1,000,000 with partitions held?
+
+**No.** The hosts again took a third of a core from the mean machine. One result of each run could not be fetched, so these figures are by load machine.
+
+| Workload, at 343c278b | The median load machine's p50; typical p99 | Packets a second to and from peers | What fell behind |
+|---|---|--:|---|
+| Quaymark at 800,000, as above | 39; 115 | 1,910, from 2,140 | The hottest `gate` and `berthing` by 50 s, and the hottest `manifest` by 3 |
+| `keyed` at 1,000,000 | 42; 101 | 2,390 | Three partitions by 15 to 35 s |
+
+The connectors that fell 50 s behind had been moved to [a slow processor that the balancer took for a usual one](balancing.md#a-slow-processor-and-a-crowd-of-small-parts).

@@ -130,7 +130,9 @@ public final class Balancer {
         Map<String, Double> machineSpeeds = new HashMap<>();
         if (loadSnapshot != null) {
             for (MachineLoads.Machine machine : new MachineLoads(loadSnapshot).machines()) {
-                loads.put(machine.name, Math.max(0, machine.cores));
+                loads.put(
+                        machine.name,
+                        Math.max(0, machine.cores) * loadSnapshot.corrections().getOrDefault(machine.name, 1.0));
                 machineSpeeds.put(machine.name, speeds.of(machine.name));
             }
         }
@@ -178,8 +180,9 @@ public final class Balancer {
             }
         });
         speeds.note(machines, seconds);
-        // While parts move, the picture and the measurements are of different moments.
-        if (loadSnapshot != null && underWay.isEmpty() && disturbedUntil.isEmpty()) {
+        // Also while parts move, which in a large cluster is always. A move skews a machine's figures for less time
+        // than they are smoothed over.
+        if (loadSnapshot != null) {
             correct(loadSnapshot, machines, seconds);
         }
         demands.note(catalog, loads.values(), disturbedUntil.keySet(), seconds);
@@ -187,10 +190,7 @@ public final class Balancer {
 
     private void correct(LoadSnapshot last, Map<String, List<Usage>> machines, double seconds) {
         Map<String, Double> reckoned = new HashMap<>();
-        new MachineLoads(last)
-                .machines()
-                .forEach(machine -> reckoned.put(
-                        machine.name, machine.cores - last.corrections().getOrDefault(machine.name, 0.0)));
+        new MachineLoads(last).machines().forEach(machine -> reckoned.put(machine.name, machine.cores));
         corrections.note(
                 reckoned,
                 Maps.transformValues(

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.balance;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,11 +21,10 @@ final class Corrections {
     private static final double IGNORED = 0.07;
 
     private final Map<String, Double> errors = new HashMap<>();
-    private final Map<String, Double> cores = new HashMap<>();
 
-    /** By machine, to be added. */
+    /** By machine, as factors. So a part that is tried on a slow processor weighs more there. */
     Map<String, Double> all() {
-        return Map.copyOf(cores);
+        return Map.copyOf(Maps.transformValues(errors, error -> 1 + error - Math.clamp(error, -IGNORED, IGNORED)));
     }
 
     /** Both are cores by machine. */
@@ -37,7 +37,6 @@ final class Corrections {
             }
         });
         errors.keySet().retainAll(ratios.keySet());
-        cores.clear();
         if (ratios.isEmpty()) {
             return;
         }
@@ -45,9 +44,7 @@ final class Corrections {
         double weight = -Math.expm1(-seconds / SMOOTHING_SECONDS);
         ratios.forEach((machine, ratio) -> {
             double before = errors.getOrDefault(machine, 0.0);
-            double error = before + weight * (Math.clamp(ratio / usual - 1, -MOST_TAKEN, MOST_ADDED) - before);
-            errors.put(machine, error);
-            cores.put(machine, reckoned.getOrDefault(machine, 0.0) * (error - Math.clamp(error, -IGNORED, IGNORED)));
+            errors.put(machine, before + weight * (Math.clamp(ratio / usual - 1, -MOST_TAKEN, MOST_ADDED) - before));
         });
     }
 }

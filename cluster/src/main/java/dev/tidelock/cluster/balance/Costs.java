@@ -16,6 +16,8 @@ final class Costs {
     /** A client's request and its answer. */
     private static final double MESSAGE = 70 * MICRO;
 
+    private static final double ADMITTED_MESSAGE = 4 * MICRO;
+
     /** A byte sent or received, with its encryption. */
     private static final double BYTE = 0.003 * MICRO;
 
@@ -48,9 +50,16 @@ final class Costs {
 
     private Costs() {}
 
-    /** The engine's share of {@link #leading}. */
+    /** The steps' share of {@link #leading}. */
     static double firing(Traffic traffic) {
         return traffic.steps() * STEP + traffic.uses() * USE;
+    }
+
+    /** All that a part takes of its engine's thread. A quiet one finds the caches cold at each message, which costs far more than its steps. */
+    static double engine(Traffic traffic, int neighbours) {
+        return firing(traffic)
+                + traffic.messages() * ADMITTED_MESSAGE
+                + neighbours * Math.min(Math.max(traffic.puts(), traffic.takes()), FRAMES) * FRAME;
     }
 
     static double leading(Traffic traffic, int neighbours) {

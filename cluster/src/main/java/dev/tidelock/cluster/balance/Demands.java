@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What each part asks for, smoothed over its last measurements. It remembers a part through a move or a failover. */
 final class Demands {
@@ -44,19 +45,18 @@ final class Demands {
             double running = running(load.usage());
             double explained = firing + load.led().size() * Costs.leadingRecords(Costs.RECORDS);
             double surplus = Math.max(0, running - TOLERATED * explained);
+            double engines = load.parts().stream()
+                    .mapToDouble(part -> engine(catalog, part))
+                    .sum();
             for (ServerLoad.PartLoad part : load.parts()) {
-                Deployment deployment = catalog.deployed(part.connector());
-                Layout.PartPlace place =
-                        deployment == null || deployment.layout().id() != part.deployment()
-                                ? null
-                                : deployment.layout().part(part.shard());
+                Layout.PartPlace place = placeOf(catalog, part);
                 Traffic traffic = part.traffic();
                 if (place != null && traffic != null && !disturbed.contains(part.connector())) {
                     double share = firing == 0 ? 0 : Costs.firing(traffic) / firing;
                     Demand measured = new Demand(
                             traffic,
                             share * surplus,
-                            share * running,
+                            engines == 0 ? 0 : engine(catalog, part) / engines * running,
                             part.clientSite(),
                             part.buffers().bytes());
                     demands.compute(
@@ -69,6 +69,20 @@ final class Demands {
                 }
             }
         }
+    }
+
+    private static Layout.@Nullable PartPlace placeOf(Catalog catalog, ServerLoad.PartLoad part) {
+        Deployment deployment = catalog.deployed(part.connector());
+        return deployment == null || deployment.layout().id() != part.deployment()
+                ? null
+                : deployment.layout().part(part.shard());
+    }
+
+    private static double engine(Catalog catalog, ServerLoad.PartLoad part) {
+        Layout.PartPlace place = placeOf(catalog, part);
+        return Costs.engine(
+                Objects.requireNonNullElse(part.traffic(), Traffic.NONE),
+                place == null ? 0 : place.neighbours().size());
     }
 
     /** A part that an abridged list leaves out has had no traffic for longer than a change is smoothed over. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * All that a decision rests on.
  *
  * @param capacities by machine, in cores
- * @param corrections by machine, the cores to add to what its traffic is reckoned to take
+ * @param corrections by machine, how many times as much processor time its work takes as is reckoned
  * @param present the servers that have answered lately, and may lead
  * @param leaders by shard, where one is known
  * @param underWay decisions that the catalog may not show yet

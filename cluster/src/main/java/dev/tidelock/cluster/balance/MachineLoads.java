@@ -130,7 +130,6 @@ final class MachineLoads {
                 .sorted(Comparator.comparing(Deployment::name))
                 .forEach(this::addPieces);
         groups.values().forEach(group -> chargeGroup(group, 1));
-        machines().forEach(machine -> charge(machine, loadSnapshot.corrections().getOrDefault(machine.name, 0.0)));
         weighUplinks();
         loadSnapshot.underWay().forEach(this::apply);
     }
@@ -183,7 +182,10 @@ final class MachineLoads {
         Server server = loadSnapshot.catalog().server(id);
         return machines.computeIfAbsent(
                 server == null ? id : server.machine(),
-                name -> new Machine(name, loadSnapshot.capacities().getOrDefault(name, 1.0)));
+                name -> new Machine(
+                        name,
+                        loadSnapshot.capacities().getOrDefault(name, 1.0)
+                                / loadSnapshot.corrections().getOrDefault(name, 1.0)));
     }
 
     boolean isWorking(String server) {

@@ -167,9 +167,11 @@ final class Planner {
                 100 * mean);
         Option best = null;
         double mostRelief = 0;
+        // Where all parts are small, no one move could be worth its share of the machine's work.
+        double leastRelief = Math.min(tolerance.leastRelief() * machine.cores, tolerance.toll() * largestPart(machine));
         for (Group group : machine.groups) {
             for (Piece piece : movable(group)) {
-                Option option = bestMove(piece, machine);
+                Option option = bestMove(piece, machine, leastRelief);
                 if (option != null) {
                     mostRelief = Math.max(mostRelief, option.relief());
                     best = best == null || option.worth() > best.worth() ? option : best;
@@ -183,6 +185,14 @@ final class Planner {
             move(best.piece(), best.to(), reason);
         }
         return best != null;
+    }
+
+    private static double largestPart(Machine machine) {
+        return machine.groups.stream()
+                .flatMap(group -> group.pieces.stream())
+                .mapToDouble(piece -> piece.leading)
+                .max()
+                .orElse(0);
     }
 
     /** Changes a leader, if that gives more relief than {@code toBeat}. */
@@ -226,9 +236,9 @@ final class Planner {
         return chosen != null;
     }
 
-    private @Nullable Option bestMove(Piece piece, Machine machine) {
+    private @Nullable Option bestMove(Piece piece, Machine machine, double leastRelief) {
         double toll = toll(machine) * (piece.group.head.equals(machine) ? piece.leading : piece.following);
-        double least = Math.max(tolerance.leastRelief() * machine.cores, toll);
+        double least = Math.max(leastRelief, toll);
         double strain = machine.strain();
         Option best = null;
         for (Group to : targets(piece)) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,42 @@ class BalancerTest {
 
         assertThat(shardOf(world, world.hottest())).isEqualTo(shard);
         assertThat(shardOf(world, "berthing-1")).isNotEqualTo(shard);
+    }
+
+    @Test
+    void aMachineWhosePartsAreAllSmallIsRelievedToo() {
+        var world = new World(1, 3, 20_000);
+        world.shares.replaceAll((_, _) -> 1.0 / world.shares.size());
+        world.run(60);
+        world.speeds.put("s0", 0.5);
+        world.run(60);
+
+        assertThat(world.excess()).isLessThan(1.5);
+    }
+
+    @Test
+    void aSlowProcessorIsNoticedThoughPartsNeverStopMoving() {
+        assertThat(IntStream.rangeClosed(1, 3)
+                        .mapToDouble(BalancerTest::loadOfASlowProcessor)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(1.45);
+    }
+
+    /** Over the mean machine's, in the second minute. Other machines are slowed in turn, so some part is always moving. */
+    private static double loadOfASlowProcessor(int seed) {
+        var world = new World(seed, 80, 600_000);
+        world.dearness.put("s6", 1.6);
+        double load = 0;
+        for (int spell = 0; spell < 40; spell++) {
+            world.speeds.remove("s" + (7 + spell));
+            world.speeds.put("s" + (12 + spell), 0.3);
+            world.run(3);
+            double mean =
+                    world.cores().values().stream().mapToDouble(cores -> cores).sum() / 80;
+            load += spell < 20 ? 0 : world.cores().getOrDefault("s6", 0.0) / mean / 20;
+        }
+        return load;
     }
 
     @Test

@@ -62,6 +62,9 @@ final class World {
 
     final Map<String, Double> shares = new LinkedHashMap<>();
     final Map<String, Double> speeds = new HashMap<>();
+    /** How many times as long as others a machine's processor takes for the same work. */
+    final Map<String, Double> dearness = new HashMap<>();
+
     final Map<String, String> clientSites = new HashMap<>();
     final Map<String, Long> backlogs = new HashMap<>();
     final Set<String> silent = new HashSet<>();
@@ -193,6 +196,7 @@ final class World {
                                     server.equals(shard.preferred()) ? leading(deployment, part) : following,
                                     Double::sum));
                 }));
+        cores.replaceAll((server, usual) -> usual * dearness.getOrDefault(server, 1.0));
         return cores;
     }
 
