@@ -106,6 +106,74 @@ class BallotsTest {
         assertThat(cluster.count("recovered_copies")).isPositive();
     }
 
+    /** What comes first in the new session is a close, or another round. */
+    @ParameterizedTest
+    @ValueSource(strings = {OPEN, FOLDED})
+    void andThoseWhoseSharesAreLost(String placement) {
+        deploy(placement);
+        stream(200);
+        cluster.run(3 * ONE_WAY_MILLIS);
+
+        cluster.host(HUB).unheard = true;
+        stream(5);
+        cluster.run(2 * ONE_WAY_MILLIS);
+        cluster.host(HUB).unheard = false;
+        cluster.run(1000);
+
+        assertThat(writer.completions()).isEqualTo(sent);
+        assertThat(reader.taken).doesNotHaveDuplicates().hasSize(sent);
+        assertThat(writer.steps).isEqualTo(reader.steps);
+    }
+
+    @Test
+    void aRecallEndsTheRoundsThatStillWaitForAnotherVote() {
+        cluster = new Lockstep("(a, b, x, y) { sync(a, m) sync(b, m) sync(m, x) sync(m, y) }", "a=1 b=2 m=0 x=0 y=3");
+        writer = cluster.open("a", "writer");
+        reader = cluster.open("x");
+        reader.takeAll(10_000);
+        cluster.open("y").takeAll(10_000);
+        stream(250);
+        cluster.run(10);
+        cluster.host(3).delayed = true;
+
+        stream(1);
+        cluster.run(1);
+        writer.session.close();
+        cluster.runUntil(200, () -> cluster.count("recalled_ballots") > 0);
+        cluster.run(10);
+        Service again = cluster.open("a", "writer");
+        again.session.put(sent, Service.item(sent - 1), Session.CANCELLED);
+        cluster.run(10);
+        cluster.host(3).delayed = false;
+        cluster.run(500);
+
+        assertThat(again.hears()).endsWith(sent + " refused");
+        assertThat(reader.taken).hasSize(sent - 1);
+    }
+
+    @Test
+    void aBallotDoesNotCountBehindAPutThatHasYetToBeRefused() {
+        cluster = new Lockstep(
+                "(a, b, x, y) { sync(a, m) sync(b, m) filter<\"value >= 0\">(m, x) filter<\"value < 0\">(m, y) }",
+                "a=1 b=2 m=0 x=0 y=0");
+        writer = cluster.open("a", "writer");
+        reader = cluster.open("x");
+        reader.takeAll(10_000);
+        stream(250);
+        cluster.run(10);
+        cluster.host(WRITERS).delayed = true;
+
+        writer.put(Service.item(-1));
+        stream(1);
+        writer.session.put(sent, Service.item(-1), 0);
+        cluster.run(3);
+        cluster.host(WRITERS).delayed = false;
+        cluster.run(500);
+
+        assertThat(writer.hears()).contains(sent + " refused", sent + 1 + " completed");
+        assertThat(reader.taken).doesNotHaveDuplicates().hasSize(sent);
+    }
+
     @Test
     void aPortNeedsNoCoordinatorSoonAfterItsStreamHasEnded() {
         deploy(OPEN);

@@ -81,6 +81,9 @@ final class Lockstep {
         /** Its frames are kept back. */
         boolean delayed;
 
+        /** The frames that it makes are lost. */
+        boolean unheard;
+
         /** How many ticks its frames take, beyond the usual one. */
         int distance;
 
@@ -155,7 +158,7 @@ final class Lockstep {
             if (turn.record() != null) {
                 uncommitted.add(new Unsaved(turn, millis + saveMillis));
             }
-            for (Turn.Frame frame : turn.frames()) {
+            for (Turn.Frame frame : unheard ? List.<Turn.Frame>of() : turn.frames()) {
                 outboxes.computeIfAbsent(frame.shard(), _ -> new ArrayDeque<>())
                         .add(new Posted(frame, millis + distance + detours.getOrDefault(frame.shard(), 0)));
             }
