@@ -221,6 +221,9 @@ public interface Admin {
     /** Drops the steps that a part has recorded before that time. It answers false, and may have dropped some, unless the part runs or has ended. */
     void trimHistory(long deployment, long epochMillis, Consumer<Boolean> saved);
 
+    /** Has a part that has ended keep its steps for so long, since its name has been deployed so. Any other part ignores it. */
+    void keepHistory(long deployment, long millis, Runnable saved);
+
     /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
     void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);
 

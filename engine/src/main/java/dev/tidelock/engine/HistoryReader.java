@@ -53,6 +53,7 @@ public interface HistoryReader {
      * Asks for the first steps that meet all its conditions.
      *
      * @param untilTime the last {@link Place#time} that is wanted
+     * @param keyFields where values have their keys, as in {@link Recording}
      * @param keys as {@link dev.tidelock.keys.KeyPath#exactKey} gives them, of which a value must have one. Empty for any step.
      * @param visible the other operations count as if they had not been recorded
      * @param mostBytes the answer ends with the step whose values bring it to so many
@@ -60,6 +61,7 @@ public interface HistoryReader {
     record Question(
             Place after,
             long untilTime,
+            @Nullable String keyFields,
             List<Object> keys,
             @Nullable Long step,
             Predicate<Operation> visible,

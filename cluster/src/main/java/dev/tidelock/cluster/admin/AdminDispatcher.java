@@ -54,6 +54,7 @@ import dev.tidelock.cluster.shard.order.FirstItemOrders;
 import dev.tidelock.cluster.shard.query.Trends;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.model.Recording;
 import dev.tidelock.net.Levels;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.environment.Chance;
@@ -169,10 +170,15 @@ public final class AdminDispatcher implements ClusterAdmin {
                     ClusterException.Kind.REFUSED,
                     "partitions need all servers on release 0.6.0, and then `tidelock upgrade --finish`");
         }
-        if (request.settings().history() != null) {
+        Recording history = request.settings().history();
+        if (history != null) {
             requireHistories(fresh());
         }
-        return change(Controller.DEPLOY, subject, checked, DEPLOY_PATIENCE);
+        Deploy.Reply reply = change(Controller.DEPLOY, subject, checked, DEPLOY_PATIENCE);
+        if (history != null && reply.applied()) {
+            histories(request.name()).keep(request.name(), history.keepMs());
+        }
+        return reply;
     }
 
     @Override
@@ -497,7 +503,17 @@ public final class AdminDispatcher implements ClusterAdmin {
     /** A running part knows whether it has a successor. Of an undeployed name only the catalog does, and {@link #lookFor} then waits for it. */
     private Histories histories(String connector) {
         DeployCheck.requireName(connector);
-        return new Histories(() -> requireHistories(lookFor(connector).catalog()), calls, leaderCalls);
+        return new Histories(
+                () -> requireHistories(lookFor(connector).catalog()),
+                () -> {
+                    if (!Waiting.result(viewKeeper.confirm())) {
+                        throw Waiting.unavailable(
+                                "a part of " + connector + " is undeployed, and this server cannot reach the catalog");
+                    }
+                    return view.get();
+                },
+                calls,
+                leaderCalls);
     }
 
     private static Catalog requireHistories(Catalog catalog) {

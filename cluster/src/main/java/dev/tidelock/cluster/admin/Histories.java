@@ -28,9 +28,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +41,9 @@ import org.jspecify.annotations.Nullable;
  * a page has no gaps. An undeployed name keeps its history beside its outcomes.
  *
  * @param catalog gives one that is confirmed, if it can
+ * @param confirmed gives one that is, or throws
  */
-record Histories(Supplier<Catalog> catalog, Calls calls, LeaderCalls leaders) {
+record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls calls, LeaderCalls leaders) {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final Duration RETRY_AFTER = Duration.ofMillis(50);
     private static final int AT_ONCE = 64;
@@ -68,14 +72,19 @@ record Histories(Supplier<Catalog> catalog, Calls calls, LeaderCalls leaders) {
                 throw notDeployed(request.connector());
             }
             long bytes = Math.clamp(ANSWERS_BYTES / sources.size(), LEAST_ANSWER_BYTES, PAGE_BYTES);
-            List<Found> answers = each(
-                    sources,
-                    source -> leaders.call(
-                            source.shard,
-                            HistoryQueries.SEARCH,
-                            wanted.search(source.part(), scope == null ? null : visible(scope, source), bytes),
-                            PATIENCE));
-            if (!answers.stream().allMatch(Found::present)) {
+            BiFunction<Source, @Nullable String, Found> ask = (source, keyFields) -> leaders.call(
+                    source.shard,
+                    HistoryQueries.SEARCH,
+                    wanted.search(source.part(), keyFields, scope == null ? null : visible(scope, source), bytes),
+                    PATIENCE);
+            List<Found> answers = each(sources, source -> ask.apply(source, null));
+            String keyFields = request.key() == null ? null : latestKeyFields(sources, answers);
+            if (keyFields != null
+                    && answers.stream()
+                            .anyMatch(found -> found.newestTime() > 0 && !keyFields.equals(keyFieldsOf(found)))) {
+                answers = each(sources, source -> ask.apply(source, keyFields));
+            }
+            if (!leftNothing(request.connector(), those(sources, answers, found -> !found.present()))) {
                 return Optional.empty();
             }
             requireHistory(request, answers);
@@ -88,19 +97,55 @@ record Histories(Supplier<Catalog> catalog, Calls calls, LeaderCalls leaders) {
         long beforeMillis = HistoryRequest.time("before", request.before(), true);
         return persist(name, () -> {
             List<Source> sources = sources(name);
-            boolean trimmed = !each(
-                            sources,
-                            source -> leaders.call(
-                                    source.shard,
-                                    HistoryQueries.TRIM,
-                                    new HistoryQueries.Trim(source.part(), beforeMillis),
-                                    PATIENCE))
-                    .contains(false);
+            List<Boolean> answers = each(
+                    sources,
+                    source -> leaders.call(
+                            source.shard,
+                            HistoryQueries.TRIM,
+                            new HistoryQueries.Trim(source.part(), beforeMillis),
+                            PATIENCE));
+            boolean trimmed = leftNothing(name, those(sources, answers, done -> !done));
             // A deploy may have copied an undeployed name's history before that.
             boolean holds = trimmed && parts(sources(name)).equals(parts(sources));
             return Optional.of(new History.Trimmed(name, TimesOfDay.format(beforeMillis)))
                     .filter(_ -> holds);
         });
+    }
+
+    /** Gives a name's new time to the steps that its former partitions have left. */
+    void keep(String name, long millis) {
+        var _ = each(
+                sources(catalog.get(), name).stream()
+                        .filter(source -> source.row.isStopped())
+                        .toList(),
+                source -> leaders.call(
+                        source.shard, HistoryQueries.KEEP, new HistoryQueries.Keep(source.part(), millis), PATIENCE));
+    }
+
+    /** An undeploy removes the parts that have nothing to keep. Any other that is absent has a successor, of which the catalog knows first. */
+    private boolean leftNothing(String name, List<Source> absent) {
+        return absent.isEmpty()
+                || (absent.stream().allMatch(source -> source.row.isStopped())
+                        && sources(confirmed.get(), name).containsAll(absent));
+    }
+
+    private static <R> List<Source> those(List<Source> sources, List<R> answers, Predicate<R> test) {
+        return IntStream.range(0, sources.size())
+                .filter(place -> test.test(answers.get(place)))
+                .mapToObj(sources::get)
+                .toList();
+    }
+
+    /** Former partitions may have been deployed with others. */
+    private static @Nullable String latestKeyFields(List<Source> sources, List<Found> answers) {
+        return those(sources, answers, found -> keyFieldsOf(found) != null).stream()
+                .max(Comparator.comparingLong(source -> source.layout.id()))
+                .map(source -> keyFieldsOf(answers.get(sources.indexOf(source))))
+                .orElse(null);
+    }
+
+    private static @Nullable String keyFieldsOf(Found found) {
+        return found.settings() == null ? null : found.settings().key();
     }
 
     private static List<Queries.PartOf> parts(List<Source> sources) {
@@ -128,16 +173,21 @@ record Histories(Supplier<Catalog> catalog, Calls calls, LeaderCalls leaders) {
     }
 
     private List<Source> sources(String name) {
+        List<Source> sources = sources(catalog.get(), name);
+        if (sources.isEmpty()) {
+            throw notDeployed(name);
+        }
+        return sources;
+    }
+
+    private static List<Source> sources(Catalog catalog, String name) {
         List<Source> sources = new ArrayList<>();
-        for (Deployment row : catalog.get().deployments().family(name)) {
+        for (Deployment row : catalog.deployments().family(name)) {
             // The old parts of a change answer until they are frozen, and no new one fires before that.
             Layout layout = row.state() instanceof Changing change ? change.installed() : row.layout();
             if (!row.isStopped() || layout.closedPort(Stock.HISTORY, Operation.TAKE) != null) {
                 layout.shards().forEach(shard -> sources.add(new Source(row, layout, shard)));
             }
-        }
-        if (sources.isEmpty()) {
-            throw notDeployed(name);
         }
         return sources;
     }
@@ -166,10 +216,7 @@ record Histories(Supplier<Catalog> catalog, Calls calls, LeaderCalls leaders) {
                     ClusterException.Kind.REFUSED,
                     request.connector() + " records no history; deploy it with --history, such as --history 30d");
         }
-        if (request.key() != null
-                && answers.stream()
-                        .allMatch(found ->
-                                found.settings() == null || found.settings().key() == null)) {
+        if (request.key() != null && answers.stream().allMatch(found -> keyFieldsOf(found) == null)) {
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
                     "the history of " + request.connector() + " has no key; deploy it with --history-key FIELD");

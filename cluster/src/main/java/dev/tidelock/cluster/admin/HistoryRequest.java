@@ -66,8 +66,10 @@ record HistoryRequest(
                         + " or an age such as 1d, not '" + text + "'"));
     }
 
-    HistoryQueries.Search search(Queries.PartOf part, HistoryQueries.@Nullable Visible visible, long mostBytes) {
-        return new HistoryQueries.Search(part, after, untilTime, textKey, numberKey, step, visible, limit, mostBytes);
+    HistoryQueries.Search search(
+            Queries.PartOf part, @Nullable String keyFields, HistoryQueries.@Nullable Visible visible, long mostBytes) {
+        return new HistoryQueries.Search(
+                part, after, untilTime, keyFields, textKey, numberKey, step, visible, limit, mostBytes);
     }
 
     /** The steps that come after the first page are left out, or a busy connector's pages would never end. */

@@ -25,6 +25,6 @@ public record Excerpt(
 
     @Override
     public Answer find(Question question, Function<Chunk, List<Value>> disk) {
-        return new Search(question, settings == null ? null : settings.key(), disk).run(blocks, tail);
+        return new Search(question, disk).run(blocks, tail);
     }
 }

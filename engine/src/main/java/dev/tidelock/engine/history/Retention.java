@@ -18,14 +18,11 @@ final class Retention {
     private static final long SHORTEST_TICK_MILLIS = 20;
     private static final long LONGEST_TICK_MILLIS = 60_000;
 
-    /** A part that records nothing keeps what it has inherited as long as that was to be kept. */
-    final long keepMillis;
-
     private final LivePart part;
     private final HistoryStore store;
     private final Consumer<Effect.OnHistory> write;
     private final Runnable onTick;
-    private final Chore tick;
+    private Chore tick;
     private long originNanos;
     private boolean isStarted;
 
@@ -34,10 +31,32 @@ final class Retention {
         this.store = part.store.history();
         this.write = write;
         this.onTick = onTick;
+        this.tick = newTick();
+    }
+
+    /** A part that records nothing, or has ended, goes by what it was last told. */
+    long keepMillis() {
         Recording recording = part.store.part().settings().history();
-        this.keepMillis = recording == null ? store.clock().keepMillis() : recording.keepMs();
-        long tickMillis = Math.clamp(keepMillis / TICKS_KEPT, SHORTEST_TICK_MILLIS, LONGEST_TICK_MILLIS);
-        this.tick = new Chore(part.context.timers.afterMillis(tickMillis), this::tick);
+        long toldMillis = store.clock().keepMillis();
+        return recording == null || (hasEnded() && toldMillis > 0) ? toldMillis : recording.keepMs();
+    }
+
+    /** See {@link dev.tidelock.engine.Admin#keepHistory}. */
+    void keep(long millis) {
+        if (hasEnded() && !store.isEmpty()) {
+            write.accept(new Effect.KeepSteps(millis));
+            tick = newTick();
+            watch();
+        }
+    }
+
+    private Chore newTick() {
+        long tickMillis = Math.clamp(keepMillis() / TICKS_KEPT, SHORTEST_TICK_MILLIS, LONGEST_TICK_MILLIS);
+        return new Chore(part.context.timers.afterMillis(tickMillis), this::tick);
+    }
+
+    private boolean hasEnded() {
+        return part.store.stage() == Stage.DISCARDED && !part.isGone();
     }
 
     /** The clock, which starts with the first call. Only in a turn, since the time is known only there. */
@@ -51,22 +70,22 @@ final class Retention {
 
     /** A block goes as a whole, so it spans no more than this. */
     long longestBlockNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(keepMillis) / TICKS_KEPT;
+        return TimeUnit.MILLISECONDS.toNanos(keepMillis()) / TICKS_KEPT;
     }
 
     /** The history has steps. */
     void watch() {
         if (!tick.isQueued()) {
             tick.schedule();
-            if (store.clock().keepMillis() != keepMillis) {
-                write.accept(new Effect.HistoryClock(store.clock().nanos(), keepMillis));
+            if (store.clock().keepMillis() != keepMillis()) {
+                write.accept(new Effect.HistoryClock(store.clock().nanos(), keepMillis()));
             }
         }
     }
 
     /** The blocks of a part that stands still may be on their way to its successor. */
     boolean mayDrop() {
-        return part.isRunning() || (part.store.stage() == Stage.DISCARDED && !part.isGone());
+        return part.isRunning() || hasEnded();
     }
 
     private void tick() {
@@ -75,7 +94,7 @@ final class Retention {
         }
         tick.schedule();
         long nanos = nanos();
-        write.accept(new Effect.HistoryClock(nanos, keepMillis));
+        write.accept(new Effect.HistoryClock(nanos, keepMillis()));
         if (mayDrop() && store.blocks().stream().anyMatch(block -> block.isDueAt(nanos))) {
             write.accept(new Effect.ExpireSteps());
         }

@@ -99,7 +99,7 @@ final class Sealer {
             drafts.remove();
             part.context.count(Counter.CHUNKS_SEALED);
             write.accept(new Effect.SealSteps(new HistoryBlock(
-                    draft.written, draft.bounds, retention.nanos(), retention.keepMillis, draft.index, null)));
+                    draft.written, draft.bounds, retention.nanos(), retention.keepMillis(), draft.index, null)));
         }
         int first = 0;
         for (Draft draft : drafts.stream().limit(MOST_WRITES).toList()) {

@@ -41,12 +41,11 @@ final class Search {
     private @Nullable Chunk lastIndexChunk;
     private List<Value> lastIndexes = List.of();
 
-    /** @param key as in {@link Recording} */
-    Search(Question question, @Nullable String key, Function<Chunk, List<Value>> disk) {
+    Search(Question question, Function<Chunk, List<Value>> disk) {
         this.question = question;
         this.disk = disk;
-        this.paths = Recording.paths(key);
-        this.fields = BlockIndex.hashOfFields(key);
+        this.paths = Recording.paths(question.keyFields());
+        this.fields = BlockIndex.hashOfFields(question.keyFields());
         this.keyHashes =
                 question.keys().stream().mapToInt(BlockIndex::hashOfKey).toArray();
     }

@@ -121,6 +121,11 @@ public final class StepHistory {
         finishTrims();
     }
 
+    /** See {@link dev.tidelock.engine.Admin#keepHistory}. */
+    public void keep(long millis) {
+        retention.keep(millis);
+    }
+
     /** What an earlier leader or deployment has left in the tail becomes one block. */
     private void takeUp() {
         if (!store.tail().isEmpty()) {

@@ -654,6 +654,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void keepHistory(long deployment, long millis, Runnable saved) {
+        AssembledPart part = parts.get(deployment);
+        StepHistory history = part == null ? null : part.history;
+        if (part != null && history != null) {
+            part.run(() -> history.keep(millis));
+        }
+        context.afterCommit(saved);
+    }
+
+    @Override
     public void trimHistory(long deployment, long epochMillis, Consumer<Boolean> saved) {
         AssembledPart part = parts.get(deployment);
         StepHistory history = part == null ? null : part.history;

@@ -450,6 +450,9 @@ public sealed interface Effect {
      */
     record HistoryClock(long nanos, long keepMillis) implements OnHistory {}
 
+    /** Gives all steps of a part that has ended another time to stay. */
+    record KeepSteps(long millis) implements OnHistory {}
+
     /** Drops the blocks that are due by that clock. */
     record ExpireSteps() implements OnHistory {}
 

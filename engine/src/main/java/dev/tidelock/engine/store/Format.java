@@ -118,6 +118,7 @@ public final class Format {
     static final int HISTORY_CLOCK = 208;
     static final int EXPIRE_STEPS = 209;
     static final int TRIM_STEPS = 210;
+    static final int KEEP_STEPS = 211;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

@@ -91,6 +91,10 @@ public final class HistoryStore {
             case Effect.AddBlock(HistoryBlock block) -> add(block);
             case Effect.SealIndexes(Chunk chunk) -> sealIndexes(chunk);
             case Effect.HistoryClock now -> clock = now;
+            case Effect.KeepSteps(long millis) -> {
+                clock = new Effect.HistoryClock(clock.nanos(), millis);
+                blocks.replaceAll(block -> block.retimed(block.sealedNanos(), millis));
+            }
             case Effect.ExpireSteps _ -> replaceBlocks(block -> block.isDueAt(clock.nanos()), block -> block);
             case Effect.TrimSteps(long time, int tailItems) -> {
                 dropFromTail(tailItems);

@@ -136,6 +136,7 @@ public final class RecordReader {
             case Format.SEAL_INDEXES -> new Effect.SealIndexes(chunk());
             case Format.HISTORY_CLOCK -> new Effect.HistoryClock(number(), number());
             case Format.EXPIRE_STEPS -> new Effect.ExpireSteps();
+            case Format.KEEP_STEPS -> new Effect.KeepSteps(number());
             case Format.TRIM_STEPS -> new Effect.TrimSteps(number(), small());
             case Format.SELECT -> new Effect.Select(number());
             case Format.SAVE_AT -> new Effect.SaveAt(list(in::readString));

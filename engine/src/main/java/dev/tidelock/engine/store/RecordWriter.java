@@ -376,6 +376,7 @@ public final class RecordWriter {
             }
             case Effect.HistoryClock clock -> numbers(Format.HISTORY_CLOCK, clock.nanos(), clock.keepMillis());
             case Effect.ExpireSteps _ -> number(Format.EXPIRE_STEPS);
+            case Effect.KeepSteps keep -> numbers(Format.KEEP_STEPS, keep.millis());
             case Effect.TrimSteps trim -> numbers(Format.TRIM_STEPS, trim.time(), trim.tailItems());
         }
     }

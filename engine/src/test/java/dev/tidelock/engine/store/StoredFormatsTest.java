@@ -191,6 +191,7 @@ class StoredFormatsTest {
                                 new Effect.SealIndexes(ChunkFormat.describe(List.of(), new byte[1])),
                                 new Effect.HistoryClock(5, 30_000),
                                 new Effect.ExpireSteps(),
+                                new Effect.KeepSteps(60_000),
                                 new Effect.TrimSteps(1L << 60, 2),
                                 new Effect.NamesRun(1, 5, ChunkFormat.describe(List.of(), new byte[1]), Samples.BYTES),
                                 new Effect.NamesRun(1, 6, ChunkFormat.describe(List.of(), new byte[1]), null),

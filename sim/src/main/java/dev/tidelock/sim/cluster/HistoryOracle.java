@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the history that a connector has recorded to what its clients sent and got. All simulated servers have the true time of day. */
@@ -197,8 +198,8 @@ final class HistoryOracle {
         if (key != null) {
             List<Step> expected = all.stream()
                     .filter(step -> step.operations().stream()
-                            .anyMatch(each ->
-                                    keyOf(each.value()) instanceof BigDecimal other && key.compareTo(other) == 0))
+                            .anyMatch(each -> Stream.ofNullable(keyOf(each.value()))
+                                    .anyMatch(other -> key.compareTo(other) == 0)))
                     .toList();
             List<Step> byKey = find(parts, List.of(key), null);
             checkState(byKey.equals(expected), "key %s finds %s, and not %s", key, byKey, expected);
@@ -232,6 +233,7 @@ final class HistoryOracle {
                 var question = new Question(
                         after,
                         Long.MAX_VALUE,
+                        KEY,
                         keys,
                         step,
                         Objects::nonNull,

@@ -37,11 +37,12 @@ public final class HistoryQueries {
     /** See {@link History.Scope}. */
     public record Visible(Set<String> putPorts, Set<String> takePorts, List<String> clients) {}
 
-    /** See {@link HistoryReader.Question}. The key is a string, a number, or either. */
+    /** See {@link HistoryReader.Question}. The key is a string, a number, or either. Without {@code keyFields} it lies at the part's own. */
     public record Search(
             Queries.PartOf part,
             Place after,
             long untilTime,
+            @Nullable String keyFields,
             @Nullable String textKey,
             @Nullable String numberKey,
             @Nullable Long step,
@@ -68,10 +69,15 @@ public final class HistoryQueries {
 
     public record Trim(Queries.PartOf part, long beforeMillis) {}
 
+    public record Keep(Queries.PartOf part, long millis) {}
+
     public static final Method<Search, Found> SEARCH = new Method<>("history", Search.class, Found.class);
 
     /** See {@link dev.tidelock.engine.Admin#trimHistory}. */
     public static final Method<Trim, Boolean> TRIM = new Method<>("history-trim", Trim.class, Boolean.class);
+
+    /** See {@link dev.tidelock.engine.Admin#keepHistory}. */
+    public static final Method<Keep, Boolean> KEEP = new Method<>("history-keep", Keep.class, Boolean.class);
 
     private final Copies copies;
     private final Queries queries;
@@ -83,6 +89,13 @@ public final class HistoryQueries {
 
     void serve(Calls calls) {
         calls.serve(SEARCH, this::search);
+        calls.serve(
+                KEEP,
+                keep -> queries.<Boolean>look(
+                        keep.part().shard(),
+                        PATIENCE,
+                        (admin, done) ->
+                                admin.keepHistory(keep.part().deployment(), keep.millis(), () -> done.complete(true))));
         calls.serve(
                 TRIM,
                 trim -> queries.<Boolean>look(
@@ -100,9 +113,11 @@ public final class HistoryQueries {
             return new Found(false, List.of(), null, 0, null);
         }
         HistoryReader reader = history.get();
+        Recording settings = reader.settings();
         var question = new HistoryReader.Question(
                 search.after(),
                 search.untilTime(),
+                search.keyFields() != null || settings == null ? search.keyFields() : settings.key(),
                 Stream.<Object>concat(
                                 Stream.ofNullable(search.textKey()),
                                 Stream.ofNullable(search.numberKey())
@@ -123,7 +138,7 @@ public final class HistoryQueries {
                             .toList(),
                     answer.reached(),
                     reader.newestTime(),
-                    reader.settings());
+                    settings);
         });
     }
 
