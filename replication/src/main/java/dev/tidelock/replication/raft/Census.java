@@ -85,7 +85,9 @@ final class Census {
     private void addStandIn(Promise promise) {
         Members members = promise.members();
         Answer partner = answers.get(promise.partner());
+        // A partner that has lost its disk since it vouched no longer has what the maker acknowledged.
         if (partner != null
+                && !partner.incomplete()
                 && !strays.contains(promise.partner())
                 && promise.appliesTo(self, partner.members())
                 && promise.appliesTo(self, newest().members())) {
@@ -211,16 +213,19 @@ final class Census {
      */
     boolean canSpareTheSilent() {
         Members members = newest().members();
-        long bad = members.all().stream()
+        return members.isWide()
+                && !forced
+                && showsOneBadDiskAtMost()
+                && members.canSpare(server -> !answers.containsKey(server));
+    }
+
+    boolean showsOneBadDiskAtMost() {
+        long bad = newest().members().all().stream()
                 .map(answers::get)
                 .filter(answer -> answer != null
                         && (!answer.isIntact() || answer.position().equals(Position.EMPTY)))
                 .count();
-        return members.isWide()
-                && !forced
-                && !forked
-                && bad <= 1
-                && members.canSpare(server -> !answers.containsKey(server));
+        return !forked && bad <= 1;
     }
 
     /** Whether the leader of the highest term is among those that have answered. */

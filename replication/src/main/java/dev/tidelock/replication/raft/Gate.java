@@ -1,5 +1,7 @@
 package dev.tidelock.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import dev.tidelock.replication.GroupStatus.Stop;
@@ -71,6 +73,9 @@ final class Gate {
     private @Nullable Census pass;
     private long nonce;
 
+    /** Each copy's latest answer in any pass. One that has shown a loss must not be spared for answering last. */
+    private @Nullable Census allPasses;
+
     /** When it may begin to spare the silent. */
     private long sparingFromNanos = Long.MAX_VALUE;
 
@@ -118,7 +123,8 @@ final class Gate {
         askAtNanos = host.nowNanos() + pauseNanos;
         pauseNanos = Math.min(2 * pauseNanos, LAST_PAUSE_NANOS);
         if (pass == null) {
-            pass = new Census(raft.self, raft.answer(), raft.plan.members(), raft.plan.forced());
+            pass = newCensus();
+            allPasses = allPasses == null ? newCensus() : allPasses;
             nonce = host.randomLong();
             sparingFromNanos = Math.min(sparingFromNanos, host.nowNanos() + SPARING_NANOS);
         }
@@ -127,6 +133,10 @@ final class Gate {
         Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, question));
         List.copyOf(vouched.values()).forEach(this::askWitness);
         review(pass);
+    }
+
+    private Census newCensus() {
+        return new Census(raft.self, raft.answer(), raft.plan.members(), raft.plan.forced());
     }
 
     /** Whoever takes this copy for a member is asked too, since all that it knows of may have left. */
@@ -141,6 +151,7 @@ final class Gate {
         stop = null;
         firstPass = null;
         pass = null;
+        allPasses = null;
         fence = 0;
         sparingFromNanos = Long.MAX_VALUE;
     }
@@ -152,6 +163,7 @@ final class Gate {
                     "it was started with the members "
                             + String.join(", ", reply.answer().members().all()));
             pass.record(from, reply.answer());
+            requireNonNull(allPasses).record(from, reply.answer());
             review(pass);
         }
     }
@@ -204,7 +216,10 @@ final class Gate {
     }
 
     private boolean maySpareTheSilent(Census census) {
-        return host.nowNanos() >= sparingFromNanos && host.hasNoEarlierRelease() && census.canSpareTheSilent();
+        return host.nowNanos() >= sparingFromNanos
+                && host.hasNoEarlierRelease()
+                && census.canSpareTheSilent()
+                && requireNonNull(allPasses).showsOneBadDiskAtMost();
     }
 
     private void conclude(Census census) {

@@ -51,6 +51,30 @@ class CensusTest {
     }
 
     @Test
+    void aPromiseStandsInForNobodyOnceItsPartnerHasLostItsDisk() {
+        Members abc = Members.of(ids("abc"));
+        var census = new Census("b", empty("abc"), ids("abc"), false);
+        census.record("a", leader(2, "abc", ""));
+        census.excuseThird(new Promise(7, "a", "", 0, Position.EMPTY, abc));
+        assertThat(census.missing()).isEmpty();
+
+        census.record(
+                "a",
+                new Answer(
+                        0,
+                        Position.EMPTY,
+                        History.EMPTY,
+                        false,
+                        abc,
+                        Answer.Change.none(abc),
+                        true,
+                        false,
+                        Fingerprints.NONE));
+
+        assertThat(census.missing()).containsExactly("c");
+    }
+
+    @Test
     void aMemberNeedsEveryOtherEvenIfTheLeaderHasAnswered() {
         var census = new Census("b", empty("abc"), ids("abc"), false);
         census.record("a", leader(2, "abc", ""));
