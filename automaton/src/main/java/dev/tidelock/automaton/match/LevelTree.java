@@ -2,63 +2,104 @@ package dev.tidelock.automaton.match;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Things in the order of a key and then a number, each with a level. It finds the first of a key that reaches some level in logarithmic time,
- * and makes a {@link #snapshot} in constant time. It is a treap whose nodes know the highest level below them.
+ * and makes a {@link #snapshot} in constant time. It is a B-tree, since a binary tree's time went into cache misses.
  */
 public final class LevelTree<T> {
-    private static final class Node<T> {
+    private static final int WIDTH = 32;
+
+    /** An entry of a leaf is a thing. That of another node is a child, with the highest level in it and a place that is not after its first. */
+    private static final class Node {
         /** Only the tree with this token may change it. */
         final Object owner;
 
-        final long key;
-        final long number;
-        final double level;
-        final T thing;
-        double highest;
+        final boolean isLeaf;
+        final long[] keys = new long[WIDTH];
+        final long[] numbers = new long[WIDTH];
+        final double[] levels = new double[WIDTH];
+        final @Nullable Object[] contents = new Object[WIDTH];
+        int size;
 
-        @Nullable
-        Node<T> left;
-
-        @Nullable
-        Node<T> right;
-
-        Node(Object owner, long key, long number, double level, T thing) {
+        Node(Object owner, boolean isLeaf) {
             this.owner = owner;
-            this.key = key;
-            this.number = number;
-            this.level = level;
-            this.thing = thing;
-            highest = level;
+            this.isLeaf = isLeaf;
         }
 
-        /** The sign of that place, relative to this one. */
-        int compare(long otherKey, long otherNumber) {
-            return otherKey == key ? Long.compare(otherNumber, number) : Long.compare(otherKey, key);
+        /** The last entry that is not after that place, or -1. */
+        int floor(long key, long number) {
+            int low = 0;
+            int high = size;
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (keys[middle] == key ? numbers[middle] <= number : keys[middle] < key) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low - 1;
         }
 
-        long priority() {
-            long bits = (number + 1) * 0x9e3779b97f4a7c15L;
-            bits = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
-            return (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+        Node child(int entry) {
+            return (Node) requireNonNull(contents[entry]);
         }
 
-        @CanIgnoreReturnValue
-        Node<T> summed() {
-            double most = left != null && left.highest > level ? left.highest : level;
-            highest = right != null && right.highest > most ? right.highest : most;
-            return this;
+        double highest(double bound) {
+            double highest = Double.NEGATIVE_INFINITY;
+            for (int entry = 0; entry < size && highest < bound; entry++) {
+                highest = Math.max(highest, levels[entry]);
+            }
+            return highest;
+        }
+
+        void insert(int entry, long key, long number, double level, Object content) {
+            copy(entry, this, entry + 1);
+            keys[entry] = key;
+            numbers[entry] = number;
+            levels[entry] = level;
+            contents[entry] = content;
+        }
+
+        void insert(int entry, Node child) {
+            insert(entry, child.keys[0], child.numbers[0], child.highest(Double.POSITIVE_INFINITY), child);
+        }
+
+        void delete(int entry) {
+            copy(entry + 1, this, entry);
+            contents[size] = null;
+        }
+
+        /** The entries from that one on become the last of the target. */
+        void copy(int from, Node target, int to) {
+            int count = size - from;
+            System.arraycopy(keys, from, target.keys, to, count);
+            System.arraycopy(numbers, from, target.numbers, to, count);
+            System.arraycopy(levels, from, target.levels, to, count);
+            System.arraycopy(contents, from, target.contents, to, count);
+            target.size = to + count;
+        }
+
+        /** Moves the upper half of a child to a new one. */
+        void split(int entry) {
+            Node lower = child(entry);
+            Node upper = new Node(owner, lower.isLeaf);
+            lower.copy(WIDTH / 2, upper, 0);
+            lower.size = WIDTH / 2;
+            Arrays.fill(lower.contents, WIDTH / 2, WIDTH, null);
+            levels[entry] = lower.highest(levels[entry]);
+            insert(entry + 1, upper);
         }
     }
 
     private Object token = new Object();
-    private @Nullable Node<T> root;
+    private @Nullable Node root;
 
     public boolean isEmpty() {
-        return root == null;
+        return root == null || root.size == 0;
     }
 
     /** A copy that another thread may read while this one changes. */
@@ -71,106 +112,117 @@ public final class LevelTree<T> {
 
     /** No other thing may have that number. */
     public void add(long key, long number, double level, T thing) {
-        Node<T> added = new Node<>(token, key, number, level, thing);
-        root = add(root, added, added.priority());
+        Node top = root == null ? new Node(token, true) : own(root);
+        add(top, key, number, level, requireNonNull(thing));
+        root = top;
+        if (top.size == WIDTH) {
+            root = new Node(token, false);
+            root.insert(0, top);
+            root.split(0);
+        }
     }
 
     /** It must be there. */
     public void remove(long key, long number) {
-        root = remove(requireNonNull(root), key, number);
+        Node top = own(requireNonNull(root));
+        remove(top, key, number);
+        while (!top.isLeaf && top.size == 1) {
+            top = top.child(0);
+        }
+        root = top;
     }
 
     /** The first of that key, above that number, with at least that level. */
     public @Nullable T first(long key, long aboveNumber, double leastLevel) {
-        Node<T> found = first(root, key, aboveNumber, key, leastLevel);
-        return found == null ? null : found.thing;
+        return root == null ? null : first(root, key, aboveNumber, key, leastLevel);
     }
 
     /** The first after that place, whatever its key and level. */
     public @Nullable T after(long key, long number) {
-        Node<T> found = first(root, key, number, Long.MAX_VALUE, Double.NEGATIVE_INFINITY);
-        return found == null ? null : found.thing;
+        return root == null ? null : first(root, key, number, Long.MAX_VALUE, Double.NEGATIVE_INFINITY);
     }
 
-    private static <T> @Nullable Node<T> first(
-            @Nullable Node<T> subtree, long key, long aboveNumber, long lastKey, double leastLevel) {
-        Node<T> node = subtree;
-        while (node != null && node.highest >= leastLevel) {
-            if (node.compare(key, aboveNumber) >= 0) {
-                node = node.right;
-            } else if (node.key > lastKey) {
-                node = node.left;
-            } else {
-                Node<T> earlier = first(node.left, key, aboveNumber, lastKey, leastLevel);
-                if (earlier != null || node.level >= leastLevel) {
-                    return earlier == null ? node : earlier;
+    @SuppressWarnings("unchecked") // Only add fills the leaves.
+    private @Nullable T first(Node node, long key, long aboveNumber, long lastKey, double leastLevel) {
+        int floor = node.floor(key, aboveNumber);
+        for (int entry = node.isLeaf ? floor + 1 : Math.max(floor, 0);
+                entry < node.size && node.keys[entry] <= lastKey;
+                entry++) {
+            if (node.levels[entry] >= leastLevel) {
+                T found = node.isLeaf
+                        ? (T) node.contents[entry]
+                        : first(node.child(entry), key, aboveNumber, lastKey, leastLevel);
+                if (found != null) {
+                    return found;
                 }
-                node = node.right;
             }
         }
         return null;
     }
 
-    private Node<T> add(@Nullable Node<T> subtree, Node<T> added, long priority) {
-        if (subtree == null) {
-            return added;
+    /** It may leave the node full, for its parent to split. */
+    private void add(Node node, long key, long number, double level, Object thing) {
+        int entry = node.floor(key, number);
+        if (node.isLeaf) {
+            node.insert(entry + 1, key, number, level, thing);
+            return;
         }
-        Node<T> node = own(subtree);
-        node.highest = Math.max(node.highest, added.level);
-        if (node.compare(added.key, added.number) < 0) {
-            node.left = add(node.left, added, priority);
-            if (added.equals(node.left) && priority > node.priority()) {
-                node.left = added.right;
-                added.right = node.summed();
-                return added.summed();
-            }
-        } else {
-            node.right = add(node.right, added, priority);
-            if (added.equals(node.right) && priority > node.priority()) {
-                node.right = added.left;
-                added.left = node.summed();
-                return added.summed();
-            }
+        if (entry < 0) {
+            entry = 0;
+            node.keys[0] = key;
+            node.numbers[0] = number;
         }
-        return node;
+        Node child = ownChild(node, entry);
+        add(child, key, number, level, thing);
+        node.levels[entry] = Math.max(node.levels[entry], level);
+        if (child.size == WIDTH) {
+            node.split(entry);
+        }
     }
 
-    private @Nullable Node<T> remove(Node<T> subtree, long key, long number) {
-        int side = subtree.compare(key, number);
-        if (side == 0) {
-            return join(subtree.left, subtree.right);
+    private void remove(Node node, long key, long number) {
+        int entry = node.floor(key, number);
+        if (node.isLeaf) {
+            node.delete(entry);
+            return;
         }
-        Node<T> node = own(subtree);
-        if (side < 0) {
-            node.left = remove(requireNonNull(node.left), key, number);
-        } else {
-            node.right = remove(requireNonNull(node.right), key, number);
+        Node child = ownChild(node, entry);
+        remove(child, key, number);
+        node.levels[entry] = child.highest(node.levels[entry]);
+        if (child.size == 0) {
+            node.delete(entry);
+        } else if (child.size < WIDTH / 4 && !tryMerge(node, entry)) {
+            var _ = tryMerge(node, entry - 1);
         }
-        return node.summed();
     }
 
-    private @Nullable Node<T> join(@Nullable Node<T> left, @Nullable Node<T> right) {
-        if (left == null || right == null) {
-            return left == null ? right : left;
+    /** Joins a child with the next, if they leave room to grow. */
+    private boolean tryMerge(Node node, int entry) {
+        if (entry < 0 || entry + 1 >= node.size || node.child(entry).size + node.child(entry + 1).size > WIDTH * 3 / 4) {
+            return false;
         }
-        if (left.priority() > right.priority()) {
-            Node<T> top = own(left);
-            top.right = join(top.right, right);
-            return top.summed();
-        }
-        Node<T> top = own(right);
-        top.left = join(left, top.left);
-        return top.summed();
+        Node lower = ownChild(node, entry);
+        node.child(entry + 1).copy(0, lower, lower.size);
+        node.levels[entry] = Math.max(node.levels[entry], node.levels[entry + 1]);
+        node.delete(entry + 1);
+        return true;
     }
 
-    private Node<T> own(Node<T> node) {
+    private Node ownChild(Node node, int entry) {
+        Node child = node.child(entry);
+        if (!child.owner.equals(token)) {
+            child = own(child);
+            node.contents[entry] = child;
+        }
+        return child;
+    }
+
+    private Node own(Node node) {
         if (node.owner.equals(token)) {
             return node;
         }
-        Node<T> copy = new Node<>(token, node.key, node.number, node.level, node.thing);
-        copy.left = node.left;
-        copy.right = node.right;
-        copy.highest = node.highest;
+        Node copy = new Node(token, node.isLeaf);
+        node.copy(0, copy, 0);
         return copy;
     }
 }

@@ -18,19 +18,20 @@ class LevelTreeTest {
         List<Thing> things = new ArrayList<>();
         LevelTree<Thing> snapshot = tree.snapshot();
         List<Thing> thingsThen = List.of();
-        for (int number = 0; number < 5000; number++) {
-            if (random.nextInt(200) < things.size()) {
+        for (int number = 0; number < 24_000; number++) {
+            // It grows to three levels and empties again, twice.
+ if (!things.isEmpty() && random.nextInt(4) < (number % 12_000 < 5000 ? 1 : 3)) {
                 Thing gone = things.remove(random.nextInt(things.size()));
                 tree.remove(gone.key, gone.number);
             } else {
-                things.add(new Thing(random.nextInt(4), number, random.nextInt(20)));
+                things.add(new Thing(random.nextInt(4), number, random.nextExponential()));
                 tree.add(things.getLast().key, number, things.getLast().level, things.getLast());
             }
             if (number % 100 == 0) {
                 snapshot = tree.snapshot();
                 thingsThen = List.copyOf(things);
             }
-            var wanted = new Thing(random.nextInt(5), number - random.nextInt(400), random.nextInt(21));
+            var wanted = new Thing(random.nextInt(5), number - random.nextInt(6000), random.nextInt(8));
             assertFirst(tree, things, wanted);
             assertFirst(snapshot, thingsThen, wanted);
         }
