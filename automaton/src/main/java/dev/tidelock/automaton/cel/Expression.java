@@ -52,6 +52,7 @@ public final class Expression {
     private final Meter.Tariff tariff;
     private final Comparisons.@Nullable Test shortCut;
     private final Comparisons.Test leading;
+    private final @Nullable Assembly assembly;
     private final ImmutableSetMultimap<String, Object> comparedConstants;
 
     /** Whether it needs a {@link LargeStack} whatever its items are. */
@@ -81,6 +82,7 @@ public final class Expression {
                         .mapToInt(node -> levels(node.expr()))
                         .sum()
                 > SHALLOW_LEVELS;
+        assembly = deep ? null : Assembly.of(syntax, variables);
     }
 
     /** What a part may add to the nesting of values. A pattern that is compiled anew may be nested to any depth. */
@@ -214,7 +216,14 @@ public final class Expression {
                 check.require(effort, arguments[0]);
                 return arguments[0];
             }
-            return evaluate(effort, arguments, Items::encode);
+            Value assembled = assembly == null ? null : assembly.apply(arguments);
+            if (assembled == null) {
+                return evaluate(effort, arguments, Items::encode);
+            }
+            for (Value argument : arguments) {
+                effort.read(argument);
+            }
+            return assembled;
         } finally {
             effort.leave();
         }

@@ -198,7 +198,9 @@ public final class LevelTree<T> {
 
     /** Joins a child with the next, if they leave room to grow. */
     private boolean tryMerge(Node node, int entry) {
-        if (entry < 0 || entry + 1 >= node.size || node.child(entry).size + node.child(entry + 1).size > WIDTH * 3 / 4) {
+        if (entry < 0
+                || entry + 1 >= node.size
+                || node.child(entry).size + node.child(entry + 1).size > WIDTH * 3 / 4) {
             return false;
         }
         Node lower = ownChild(node, entry);

@@ -20,7 +20,7 @@ class LevelTreeTest {
         List<Thing> thingsThen = List.of();
         for (int number = 0; number < 24_000; number++) {
             // It grows to three levels and empties again, twice.
- if (!things.isEmpty() && random.nextInt(4) < (number % 12_000 < 5000 ? 1 : 3)) {
+            if (!things.isEmpty() && random.nextInt(4) < (number % 12_000 < 5000 ? 1 : 3)) {
                 Thing gone = things.remove(random.nextInt(things.size()));
                 tree.remove(gone.key, gone.number);
             } else {

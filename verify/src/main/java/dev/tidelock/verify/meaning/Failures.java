@@ -35,7 +35,7 @@ public final class Failures {
                     Primitive.Jobs _,
                     Primitive.Mailbox _,
                     Primitive.Pool _ -> true;
- case Primitive.Bag bag -> bag.cancels();
+            case Primitive.Bag bag -> bag.cancels();
             case Primitive.Rules automaton ->
                 automaton.rules().stream().flatMap(Failures::terms).anyMatch(term -> term instanceof Term.Cel);
             default -> false;
