@@ -100,3 +100,7 @@ Its median load machine had a p50 of 44, as Tidelock's had. Its hottest flow fel
 | `keyed` at 1,000,000 | 42; 101 | 2,390 | Three partitions by 15 to 35 s |
 
 The connectors that fell 50 s behind had been moved to [a slow processor that the balancer took for a usual one](balancing.md#a-slow-processor-and-a-crowd-of-small-parts).
+
+## With that balancer, and a fairer share of a full thread
+
+**Question.** Does any connector still fall behind for good? And what are the longest waits on these machines when the hottest leader is killed, cut off, or returns, and does `tenfold` hold 400,000?
