@@ -104,6 +104,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Bounding the buffers of gRPC streams](stream-buffers.md): a limit on their sum.
 - [Fair turns](fair-turns.md): a costly connector does not stop its neighbours.
 - [Backlogs on disk](backlogs-on-disk.md): buffers that outgrow the heap.
+- [Thousands of small backlogs](small-backlogs.md): the collector and monitoring stalled their neighbours, and not the files.
 - [Shelves](shelves.md): tiny items that a larger heap left loose.
 - [Chunks on copies](chunks-on-copies.md): a copy that has the log but lacks files.
 - [Chunks before snapshots](chunks-before-snapshots.md): keeping each item on two disks while copies catch up.
@@ -148,6 +149,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Where the time went after the baseline](speed.md): the first profiles.
 - [One loop for sockets, Raft and the engine](one-loop.md): no thread hops for a put.
 - [Crowds of clients](crowds.md): 12,000 clients whose messages each carry little.
+- [The tail of a crowd](tail-of-a-crowd.md): each wait of a put among 12,000 clients, measured.
 - [One loop on a machine with cores to spare](one-machine.md): when a server needs more threads.
 - [When a shard takes a turn](pacing.md): few records, without a fixed tick.
 - [Batching before the machine is full](pressure.md): holding p99 on small machines.

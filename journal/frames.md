@@ -56,4 +56,4 @@ Frames save no packets there. gRPC already wrote a connection's waiting messages
 | 15 | 2 s | Not read | 34, 33 | 15.9 | 55 | 283 | 4 |
 
 Neither change was kept. What they leave unexplained is where to look next: a commit takes 14 to 17 ms over round trips of 4 to 12 with a disk write of 0.4, and a collection takes over 30 ms whatever the server holds.
-The proxy that adds the distances was not measured. In a profile of 15% of the workload, the network threads were a quarter of the servers' time, and over half of that was system calls and sleeping. The engines' share was flat.
+The proxy that adds the distances was not measured; [later it was](tail-of-a-crowd.md). In a profile of 15% of the workload, the network threads were a quarter of the servers' time, and over half of that was system calls and sleeping. The engines' share was flat.

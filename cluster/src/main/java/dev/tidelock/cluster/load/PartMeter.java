@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the traffic of one term's parts from its samples. Of the earlier samples it keeps only the counts: whole reports, which
- * last for seconds, would be most of what the collector copies. Any thread.
+ * last for seconds, would be copied by every collection. Any thread.
  */
 final class PartMeter {
     /** The parts' counts as of the sample with that number. A row's stamp is the sample in which it last changed. */
