@@ -71,14 +71,16 @@ throughput_flags() {
     crowd_flags
   else
     g1_flags
-    # After a few slow pauses G1 would shrink the young generation to 5% of the heap. Items in flight then survive it,
-    # which makes the next pauses slow too. See journal/cost-of-a-put.md.
-    heap_limit_mb heap_mb $((ram_mb * heap_millionths / 1000000))
+    heap_limit_mb heap_mb "$ram_mb" "$heap_millionths"
     if ((heap_mb > 2048)); then
+      # After a few slow pauses G1 would shrink the young generation to 5% of the heap. Items in flight then survive it,
+      # which makes the next pauses slow too. See journal/cost-of-a-put.md.
       flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40)
     else
       # Backlogs fill a small heap with items that die old. It must free them as fast as they come, and keep room to do so.
       flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=15 -XX:G1MixedGCCountTarget=4)
+      # When they begin to fill, much of the young generation survives. See journal/small-backlogs.md.
+      flags+=("-XX:MaxNewSize=$((heap_mb * 3 / 10))m")
     fi
     # A cycle that the code cache starts would shrink a quiet server's heap to a tenth.
     flags+=(-XX:MaxHeapFreeRatio=100)
@@ -91,9 +93,11 @@ throughput_flags() {
   fi
 }
 
-# Sets the variable named $1 to the user's last -Xmx in MiB, or else to $2.
+# Sets the variable named $1 to the user's last -Xmx in MiB, or else to $3 millionths of the container's memory or of $2 MiB.
 heap_limit_mb() {
-  local mb=$2
+  local mb=$2 bytes
+  if read -r bytes 2>/dev/null </sys/fs/cgroup/memory.max && [[ $bytes =~ ^[0-9]+$ ]]; then clamp mb $((bytes >> 20)) 1 "$2"; fi
+  mb=$((mb * $3 / 1000000))
   if [[ ${TIDELOCK_JAVA_OPTS:-} =~ .*-Xmx0*([0-9]+)([mMgG]) ]]; then
     mb=${BASH_REMATCH[1]}
     if [[ ${BASH_REMATCH[2]} == [gG] ]]; then mb=$((mb * 1024)); fi

@@ -8,7 +8,7 @@ But a profile of 10,000 queues at 6,000 puts a second gave the files 4% of the s
 | Cause | How it showed | Change |
 |---|---|---|
 | Monitoring reported on every busy part twice a second. | A fifth of the servers' time, and over half of their garbage. That lived for seconds, so the collector took another quarter. | A sample stands for 2 ms for each new report, up to 2.5 s. The balancer asks less often too. |
-| Loose items die old, and the young generation had at least 40% of the heap. | Failed evacuations, and then a full collection that left 312 of 1,024 MB. It lost the server its leads. | A heap of up to 2 GiB gives it 15%. |
+| Loose items die old, and the young generation had at least 40% of the heap. | Failed evacuations, and then a full collection that left 312 of 1,024 MB. It lost the server its leads. | A heap of up to 2 GiB gives it 15 to 30%. |
 | A mixed collection freed less than it promoted. | With 20% and 11,000 puts a second, three full collections of 1.2 s in a minute | Such a heap frees its old regions in four collections, not eight. |
 | A pool at five eighths was evicted down to half. | The first eviction started about 500 writes on each copy at once. | It evicts twice its excess. |
 | A turn took in all requests, but fired for only 2 ms. | After a pause of 300 ms, puts waited two or three commits. | Quiet parts may make it five times as long. |
