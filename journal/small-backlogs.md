@@ -22,7 +22,17 @@ With the three servers and the load on four cores of a busy machine, 10,000 queu
 | Less monitoring, and stamps in arrays | 3,475 |
 | Eviction in proportion | 998 |
 
-The last two changes to the collector were judged by its log at 10,000 a second, which had no full collection. The longer turn was not measured by itself.
+With 12% and quicker mixed collections, a run at 10,000 a second had no full collection in its last 30 s. The longer turn was not measured by itself.
+
+On a quiet machine, at 20,000 puts a second for 80 s, one run each:
+
+| Build | Queues | Cores | The neighbour's longest wait, in ms | Leads lost |
+|---|--:|---|--:|--:|
+| With a floor of 20%, and mixed collections as usual | 3,000 | 8, beside the next row | 503 | 0 |
+| The same | 10,000 | 8 | 10,334 | 24 |
+| **As kept** | 10,000 | 12 | **175** | 0 |
+
+The last row has both the collector's settings and more cores, so it does not tell them apart. That run took 6.5 cores on average, with its deploys. Four cannot keep up with the rate, and then the neighbour waits for seconds like everybody else.
 
 ## Designs that were not built
 

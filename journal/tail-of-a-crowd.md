@@ -62,3 +62,18 @@ Settings were switched every 10 to 16 s within a run, so each cell is one such s
 | Fifteen servers, for engines half as busy | | 92/476; 51/160 | 8% more | Threads waited twice as long for a core. |
 
 **Wrong guess:** that the meter's reports were most of what a collection copies. They were a fifth at most.
+
+## The result
+
+It still misses. These are whole runs of 20 s after 40 s of warm-up, at 17b76b68, which also has a balancer that may move small parts. One run each, one after the other, and no violation.
+
+| | p50 | p99 | By second | Deliveries' p99 | Servers' µs a put | Their pauses | The busiest engine |
+|---|--:|--:|---|--:|--:|---|--:|
+| As kept | 38 | 111 | 89 to 141 | 178 | 102 | 26, of 19 ms | 95% |
+| With [a young generation twice as large](attempts/larger-young-generation.patch), and eight collector threads | 37 | 185 | 201 to 251 for five seconds, and then 80 to 118 | 256 | 102 | 19, of 16 ms | 92% |
+
+The second's bad start was not explained, and it costs over a gigabyte for each server, so it was not kept. The build before all this had p99s of 156 and, for 5 s, 94 in the runs above. Hosts differ by as much as the builds do, and the two were not run in turn.
+
+**The bottleneck is the busiest engine's one thread.** It is 92 to 95% busy where the mean is about 75, so it is slow to recover from any pause. At 200,000 it was at 94 to 98%: most stretches had a p99 of 96 to 137, but in one run `gate` fell 4.6 s behind.
+
+Evening the engines out would give a fifth. By reading, the balancer sees too small a difference. It takes a turn's time from the clock on the wall, which includes waits for a core, and a thread that often sleeps has more of those. The threads' own processor time would show it.
