@@ -1,21 +1,29 @@
 # Takes that come and go hold up a put before a branching `lossy`
 
-**Open.** The model that ended [refusals without proof](../unseen-is-not-absent.md#only-with-proof) noted it, and another measured it in `Lockstep`.
+**Fixed, except for closed connections.** The model that ended [refusals without proof](../unseen-is-not-absent.md#only-with-proof) noted it, and another measured it in `Lockstep`.
 
-**How it shows.** A put feeds some `lossy` channels, each of which leads to two readers on two other shards, 40 ms away. Each reader takes about every 50 ms.
+**How it showed.** A put feeds some `lossy` channels, each of which leads to two readers on two other shards, 40 ms away. Each reader takes about every 50 ms.
 
-| The put's longest wait in 20 s, if takes | 2 channels | 8 channels |
-|---|--:|--:|
-| time out after 100 ms | 0.3 s | 0.4 s |
-| are served by near writers | 1.0 s | 6.0 s |
-| are cancelled after about 20 ms | 6.0 s | Never served |
-| are cancelled, with the attempt below | 0.4 s | 3.1 s |
+| The put's longest wait in 8 s with 8 channels, three seeds, if takes | Before | Cancelled takes stay | And younger steps wait |
+|---|--:|--:|--:|
+| time out after 20 ms | 0.3 to 0.4 s | The same | The same |
+| are cancelled after about 20 ms | Served once | 0.3 to 0.4 s | The same |
+| are served by near writers | 2.0 to 3.4 s | The same | 0.7 to 0.9 s |
+| Both | Served once | 2.0 to 3.3 s | 0.8 to 1.0 s |
 
 **Cause.** No one fragment can settle such a loss, so a round falls short if a take comes or goes. A take that has timed out [stays until a try commits](../one-instant.md#the-rules-as-built), so each try gains a port.
-One that is cancelled, closed or served leaves at once, and the next try starts from nothing.
+One that was cancelled or served left at once, and the next try started from nothing.
 
-**Failed attempt.** Each cancel was put off for 300 ms. That helps, but a cancelled take goes on getting items meanwhile, and it does nothing for served takes or closed connections. A close cannot be put off, since nobody would hear of the item.
+**Fix.** Takes no longer leave between tries.
 
-**Not built.** Amending a round's shares, or [the look](../loans.md#rules-that-were-wrong-or-needless). Both change what a vote means.
+- After a round has come to nothing, a cancelled take at a port that can be a reason is offered as closing, and waits for its verdict. It may get an item meanwhile, as one may that a round holds.
+- Younger steps wait until that round has let go, or is late. Its ends came free one fragment at a time, and near writers had the first before the put could be tried again. This costs those writers a sixth of their steps.
 
-**Test.** `SpoiltAbsenceTest.norIfTheyAreCancelled` is expected to fail.
+Neither needs a new message.
+
+| Option | Verdict |
+|---|---|
+| Put each cancel off for 300 ms | Tried: 3.1 s. A fixed time does not last until a try commits. |
+| Hold the ports still, and queue requests and cancels until the decision | Not built. A request would then not be saved within a commit, and its partner could time out beside it. Arrivals need not be stopped, since each spoils only one try. |
+
+**Open.** A close cannot be put off, since nobody would hear of the item. `SpoiltAbsenceTest.norIfTheirConnectionsClose` is expected to fail.

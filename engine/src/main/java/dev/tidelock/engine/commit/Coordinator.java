@@ -380,6 +380,7 @@ public final class Coordinator {
         round.decided = true;
         if (round.mayRelyOnAbsence && round.predecessors.stream().noneMatch(Round::isCutShort)) {
             retrying = round.prefix == 0;
+            region.expectsRetry = retrying;
         }
         if (!round.reservesRoom) {
             round.countUnreserved(-1);
@@ -489,12 +490,16 @@ public final class Coordinator {
         releaseFallen(round, region.own);
         if (!round.shares.isEmpty()) {
             fallen.put(round.id.number(), round);
+            if (retrying && round.mayRelyOnAbsence) {
+                looks.awaitRetry(round);
+            }
         }
     }
 
     /** In a mesh, its bids have stood until now. */
     private void forgetFallen(Round round) {
         fallen.remove(round.id.number());
+        looks.letOthersGo(round);
         region.schedule();
     }
 
@@ -585,6 +590,11 @@ public final class Coordinator {
             }
         }
         for (Round round : List.copyOf(fallen.values())) {
+            // It has taken two trips, for its votes and to let go.
+            if (round.shares.stream()
+                    .anyMatch(piece -> piece.votes.isLate((context.nowNanos - round.askedNanos) / 2))) {
+                looks.letOthersGo(round);
+            }
             if (hasOutlastedAll(round)) {
                 forgetFallen(round);
                 List.copyOf(round.shares).forEach(piece -> releaseFallen(round, piece));

@@ -304,6 +304,7 @@ final class Participant {
         if (fence > region.part.self.term()) {
             region.part.noteOtherLeader(fence);
         }
+        region.expectsRetry = prefix == 0;
         Prepared share = inDoubt.get(round);
         if (share == null && deferred.has(round)) {
             // It is acknowledged when the log has it.

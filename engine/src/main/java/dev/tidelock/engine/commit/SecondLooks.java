@@ -52,6 +52,11 @@ final class SecondLooks {
         wantsOptions = true;
     }
 
+    /** The round has come to nothing. Its ends come free one by one, and younger steps must not have them before it is tried again. */
+    void awaitRetry(Round round) {
+        alone = round;
+    }
+
     void stepAdded(Round round, boolean mayRelyOnAbsence, boolean hasOptions) {
         needed |= mayRelyOnAbsence;
         if (hasOptions || (mayRelyOnAbsence && nextGoesAlone)) {

@@ -58,6 +58,12 @@ public abstract class Region {
     /** So many of its ports {@linkplain LiveEnd#awaitsWord await word}. */
     public int portsAwaitingWord;
 
+    /**
+     * The last round of which it has heard came to nothing, and may be tried again. Where the absence of a request can be a reason, one
+     * that is cancelled then stays until its verdict, as one does that has timed out.
+     */
+    public boolean expectsRetry;
+
     private final int firstEnd;
     private final boolean readsItems;
     private final boolean hasRivalWriters;

@@ -54,6 +54,9 @@ final class Timeouts {
     /** It was closing already when a refusal made it the first. */
     private long unsearchedSeq;
 
+    /** The last request that was cancelled, and {@linkplain #staysForRetry stayed}. */
+    private long stayingSeq;
+
     private boolean awaitsSearch;
 
     /** What came of the search that was awaited, in this turn. */
@@ -172,7 +175,7 @@ final class Timeouts {
     }
 
     private void endGrace(PortSession session, Request request) {
-        if (request.expiry != Request.Expiry.CANCELLED
+        if ((request.expiry != Request.Expiry.CANCELLED || stayingSeq == lane.position())
                 && request.seq < closingLimit()
                 && isAnswerComing()
                 && request.sessions().contains(session)) {
@@ -196,7 +199,10 @@ final class Timeouts {
     /** Takes that wait only for their turn to be refused are not given up. */
     private void awaitRefusals(Request takes, long lastSeq) {
         context.timers.afterGrace(() -> {
-            if (lane.position() <= lastSeq && isFirstExpired() && !lane.isInDoubt() && lane.kept.hasRoomForTimeout()) {
+            boolean isComing = lane.isInDoubt()
+                    ? stayingSeq == lane.position() && isAnswerComing()
+                    : lane.kept.hasRoomForTimeout();
+            if (lane.position() <= lastSeq && isFirstExpired() && isComing) {
                 awaitRefusals(takes, lastSeq);
             } else {
                 giveUpRun(takes, lane.position(), lastSeq);
@@ -276,6 +282,10 @@ final class Timeouts {
             if (needsVerdict && lane.isFree() && awaitsVerdict(search)) {
                 return;
             }
+            if (!first.awaitsVerdict() && staysForRetry() && lane.port.region.awaitsVerdict(lane)) {
+                stayingSeq = lane.position();
+                return;
+            }
             if ((needsVerdict && lane.kept.isOverLimit()) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
@@ -285,6 +295,17 @@ final class Timeouts {
             }
             refuseFirst(first.fingerprint);
         }
+    }
+
+    /** Each try of a step that relies on absences then finds more requests, so clients that come and go cannot spoil them all. */
+    private boolean staysForRetry() {
+        PortEnd port = lane.port;
+        return port.region.expectsRetry
+                && port.region.isCut()
+                && port.canBeReason()
+                && !port.definition.lossy()
+                && lane.isFree()
+                && !isFirstDismissed();
     }
 
     /** A verdict says nothing of the puts that a fold has not offered. */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A step relies on an absence at far ports, where requests come and go in less than a round trip. */
@@ -28,17 +31,84 @@ class SpoiltAbsenceTest {
                 .isLessThan(BOUND_MILLIS);
     }
 
-    /** Expected to fail, as the known issues say. */
     @Test
     void norIfTheyAreCancelled() {
-        long millis = longestWaitMillis(reader -> {
-            if (random.nextInt(50) == 0) {
-                reader.keepOpen(1);
-            } else if (random.nextInt(20) == 0) {
-                reader.session.cancel();
+        assertThat(longestWaitMillis(this::takeOrCancel)).isLessThan(BOUND_MILLIS);
+    }
+
+    @Test
+    void norIfNearWritersServeThem() {
+        Lockstep cluster = new Lockstep(
+                "(in, %s) { %s }"
+                        .formatted(
+                                eight("p#, q#, v#, w#", ", "),
+                                eight("lossy(in, a#) xrouter(a#, p#, q#) sync(v#, p#) sync(w#, q#)", " ")),
+                "in=0 " + eight("a#=0 p#=1 q#=2 v#=1 w#=2", " "));
+        cluster.spread(40);
+        List<Service> readers = open(cluster, "p# q#");
+        List<Service> near = open(cluster, "v# w#");
+        Service writer = cluster.open("in");
+        cluster.run(8000, () -> {
+            writer.keepOpen(1);
+            readers.stream().filter(_ -> random.nextInt(50) == 0).forEach(reader -> reader.keepOpen(1));
+            near.stream().filter(_ -> random.nextInt(20) == 0).forEach(rival -> rival.keepOpen(1));
+        });
+
+        assertThat(Stream.concat(Stream.of(writer), near.stream()))
+                .allMatch(client -> client.longestGapMillis(0) < BOUND_MILLIS);
+    }
+
+    @Test
+    void aCancelIsAnsweredOnceTheTriesAreOver() {
+        Lockstep cluster = branchingLossies();
+        List<Service> readers = open(cluster, "p# q#");
+        Service writer = cluster.open("in");
+        cluster.run(2000, () -> {
+            writer.keepOpen(1);
+            readers.forEach(this::takeOrCancel);
+        });
+        readers.forEach(reader -> reader.session.cancel());
+        cluster.run(1000);
+
+        for (Service reader : readers) {
+            List<String> heard = reader.hears();
+            assertThat(heard).noneMatch(news -> news.endsWith("unknown"));
+            reader.take();
+            reader.session.cancel();
+            assertThat(reader.hears()).containsExactly(heard.size() + 1 + " refused");
+        }
+    }
+
+    /** Expected to fail, as the known issues say. */
+    @Test
+    void norIfTheirConnectionsClose() {
+        Lockstep cluster = branchingLossies();
+        List<String> ports = List.of(eight("p# q#", " ").split(" "));
+        Map<String, Service> readers = new HashMap<>();
+        Service writer = cluster.open("in");
+        cluster.run(4000, () -> {
+            writer.keepOpen(1);
+            for (String port : ports) {
+                if (!readers.containsKey(port) && random.nextInt(50) == 0) {
+                    Service reader = cluster.open(port, "reader " + cluster.millis());
+                    reader.take();
+                    readers.put(port, reader);
+                } else if (readers.containsKey(port) && random.nextInt(20) == 0) {
+                    readers.remove(port).session.close();
+                }
             }
         });
+
+        long millis = writer.longestGapMillis(0);
         assertThatThrownBy(() -> assertThat(millis).isLessThan(BOUND_MILLIS)).isInstanceOf(AssertionError.class);
+    }
+
+    private void takeOrCancel(Service reader) {
+        if (random.nextInt(50) == 0) {
+            reader.keepOpen(1);
+        } else if (random.nextInt(20) == 0) {
+            reader.session.cancel();
+        }
     }
 
     /** Expected to fail for the short gaps, as the known issues say. */
@@ -49,13 +119,21 @@ class SpoiltAbsenceTest {
         assertThatThrownBy(() -> assertThat(puts).isPositive()).isInstanceOf(AssertionError.class);
     }
 
-    private static long longestWaitMillis(Consumer<Service> read) {
+    private static Lockstep branchingLossies() {
         Lockstep cluster = new Lockstep(
                 "(in, %s) { %s }".formatted(eight("p#, q#", ", "), eight("lossy(in, a#) xrouter(a#, p#, q#)", " ")),
                 "in=0 " + eight("a#=0 p#=1 q#=2", " "));
         cluster.spread(40);
-        List<Service> readers =
-                Arrays.stream(eight("p# q#", " ").split(" ")).map(cluster::open).toList();
+        return cluster;
+    }
+
+    private static List<Service> open(Lockstep cluster, String ports) {
+        return Arrays.stream(eight(ports, " ").split(" ")).map(cluster::open).toList();
+    }
+
+    private static long longestWaitMillis(Consumer<Service> read) {
+        Lockstep cluster = branchingLossies();
+        List<Service> readers = open(cluster, "p# q#");
         Service writer = cluster.open("in");
         cluster.run(4000, () -> {
             writer.keepOpen(1);
