@@ -1,5 +1,11 @@
 package dev.tidelock.compiler.place;
 
+import dev.tidelock.automaton.search.Prospects;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.model.End;
+import java.util.stream.IntStream;
+import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
@@ -28,9 +34,15 @@ public final class Meshes {
 
     private Meshes() {}
 
-    /** Makes meshes of the regions whose fragments form a cycle, and compete for each end only a few at a time. */
-    public static Plan whereTheyPay(Plan plan) {
-        return of(plan, region -> hasCycle(region) && hasFewRivals(region));
+    /**
+     * Makes meshes of the regions whose fragments compete for each end only a few at a time, if they form a cycle, or if a tree could leave
+     * steps waiting for a site that they do not need.
+     */
+    public static Plan whereTheyPay(Plan plan, List<ShardSlot> slots) {
+        Set<Integer> atOneSite = slots.stream().filter(ShardSlot::siteDurable).map(ShardSlot::id).collect(Collectors.toSet());
+        return of(plan, region -> (hasCycle(region) && Rivalry.in(region).isLocal())
+                || (region.stream().anyMatch(fragment -> atOneSite.contains(fragment.shard()) && mayDecideForOthers(fragment, region))
+                        && Rivalry.in(region).isSlight()));
     }
 
     /** Makes a mesh of every cut region that can be one. */
@@ -60,7 +72,7 @@ public final class Meshes {
      * whole region, and only a join's own shard knows its room.
      */
     private static boolean hasOnlyLocalRules(Fragment fragment) {
-        return fragment.ends().stream().noneMatch(end -> end.lossy())
+        return fragment.ends().stream().noneMatch(End::lossy)
                 && fragment.atoms().stream().allMatch(atom -> switch (atom.primitive()) {
                     case Primitive.Sync _,
                             Primitive.SyncDrain _,
@@ -75,27 +87,55 @@ public final class Meshes {
 
     /** The fragments are connected, so a tree would have one pair of neighbours fewer than fragments. */
     private static boolean hasCycle(List<Fragment> region) {
-        long neighbours = region.stream()
-                .mapToLong(fragment ->
-                        fragment.cuts().stream().map(Cut::neighbour).distinct().count())
-                .sum();
-        return neighbours / 2 >= region.size();
+        return region.stream().mapToLong(Meshes::neighbours).sum() / 2 >= region.size();
     }
 
-    /** Where most of the fragments that would decide steps want one end, its home may as well decide them all. */
-    private static boolean hasFewRivals(List<Fragment> region) {
-        Walks walks = new Walks(region);
-        Multiset<Walks.Vertex> rivals = HashMultiset.create();
-        int deciders = 0;
-        int most = 1;
-        for (int index = 0; index < region.size() && most <= MOST_RIVALS; index++) {
-            Walks.Reach reach = walks.ofSources(region.get(index).shard());
-            deciders += reach.crossings().isEmpty() ? 0 : 1;
-            for (Walks.Vertex end : reach.ends()) {
-                most = Math.max(most, rivals.add(end, 1) + 1);
-            }
+    private static long neighbours(Fragment fragment) {
+        return fragment.cuts().stream().map(Cut::neighbour).distinct().count();
+    }
+
+    /** Whether it could be above fragments in a tree that have a step without it. */
+    private static boolean mayDecideForOthers(Fragment fragment, List<Fragment> region) {
+        if (fragment.rank() > 0 && neighbours(fragment) == 1) {
+            return false;
         }
-        return most <= Math.min(MOST_RIVALS, deciders / 2);
+        List<Fragment> others = region.stream().filter(other -> other.shard() != fragment.shard()).toList();
+        List<End> ends = others.stream().flatMap(other -> other.ends().stream()).toList();
+        Prospects steps = new Prospects(others).given(Ends.IDLE, _ -> true, Patience.ENDLESS);
+        return IntStream.range(0, ends.size())
+                .anyMatch(end -> ends.get(end).kind().source() && steps.jointStep(end).isPresent());
+    }
+
+    /**
+     * How fragments compete for a region's ends.
+     *
+     * @param most that want one end. Counting stops once that is too many.
+     * @param deciders the fragments whose sources have steps across a cut
+     */
+    private record Rivalry(int most, int deciders) {
+        static Rivalry in(List<Fragment> region) {
+            Walks walks = new Walks(region);
+            Multiset<Walks.Vertex> rivals = HashMultiset.create();
+            int deciders = 0;
+            int most = 1;
+            for (int index = 0; index < region.size() && most <= MOST_RIVALS; index++) {
+                Walks.Reach reach = walks.ofSources(region.get(index).shard());
+                deciders += reach.crossings().isEmpty() ? 0 : 1;
+                for (Walks.Vertex end : reach.ends()) {
+                    most = Math.max(most, rivals.add(end, 1) + 1);
+                }
+            }
+            return new Rivalry(most, deciders);
+        }
+
+        boolean isSlight() {
+            return most <= MOST_RIVALS;
+        }
+
+        /** Where most of the deciders want one end, a root may as well serve them all. */
+        boolean isLocal() {
+            return isSlight() && 2 * most <= deciders;
+        }
     }
 
     private static Map<Integer, Neighbourhood> neighbourhoods(List<Fragment> region) {

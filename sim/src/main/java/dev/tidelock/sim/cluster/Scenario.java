@@ -355,7 +355,7 @@ record Scenario(Connector connector, Plan plan) {
                 .toList();
         List<PlacementRule> rules = new ArrayList<>();
         new TreeMap<>(shards).forEach((node, shard) -> rules.add(new PlacementRule(node, "s" + shard, null, false)));
-        return Meshes.whereTheyPay(Planner.plan(World.NAME, deployment, connector, rules, slots));
+        return Meshes.whereTheyPay(Planner.plan(World.NAME, deployment, connector, rules, slots), slots);
     }
 
     /** Compiles a component's parameters and body, such as {@code (a, b) { sync(a, b) }}. */

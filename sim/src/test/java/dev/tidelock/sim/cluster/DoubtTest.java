@@ -1,5 +1,8 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.compiler.place.ShardSlot;
+import dev.tidelock.compiler.place.Meshes;
+import dev.tidelock.compiler.Plan;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,7 +88,7 @@ class DoubtTest {
 
     @Test
     void aShardThatHasHadItsOwnStepHandsTheOthersBack() {
-        assertThat(List.of(1000, 2000)).allMatch(millis -> goesOnIfCut(1000, millis));
+        assertThat(List.of(1000, 2000)).allMatch(millis -> goesOnIfCut(new RivalledStream(false), millis));
     }
 
     /** The third round follows the second, which a cancel spoils, so the readers' shard must hold only the first. */
@@ -116,15 +119,20 @@ class DoubtTest {
     /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aShardThatKeepsHavingStepsDecidesNoOthers() {
-        assertThatThrownBy(
-                        () -> assertThat(List.of(0, 20, 40, 60, 80, 100)).allMatch(millis -> goesOnIfCut(1000, millis)))
+        assertThatThrownBy(() -> assertThat(List.of(0, 20, 40, 60, 80, 100))
+                        .allMatch(millis -> goesOnIfCut(new RivalledStream(false), millis)))
                 .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void norDoesOneWhoseCopiesAreAllAtOneSite() {
+        assertThat(List.of(0, 20, 40, 60, 80, 100)).allMatch(millis -> goesOnIfCut(new RivalledStream(true), millis));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 100, 200, 1000, 2000})
     void aStreamGoesOnIfAShardIsCutAfterOneStepOfItsOwn(int laterMillis) {
-        RivalledStream stream = new RivalledStream();
+        RivalledStream stream = new RivalledStream(false);
         Lockstep cluster = stream.cluster;
         stream.rival.take();
         for (int waited = 0; stream.rival.taken.isEmpty(); waited++) {
@@ -139,10 +147,9 @@ class DoubtTest {
     }
 
     /** Shard 0's reader takes items for a while, and the shard falls silent so much later. */
-    private static boolean goesOnIfCut(int sharedMillis, int laterMillis) {
-        RivalledStream stream = new RivalledStream();
+    private static boolean goesOnIfCut(RivalledStream stream, int laterMillis) {
         Lockstep cluster = stream.cluster;
-        cluster.run(sharedMillis, () -> {
+        cluster.run(1000, () -> {
             stream.flow();
             stream.rival.keepOpen(4);
         });
@@ -156,13 +163,20 @@ class DoubtTest {
 
     /** Items flow from shard 1 to shard 2, and a rival on shard 0 could take them too. */
     private static final class RivalledStream {
-        final Lockstep cluster =
-                new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
-        final Service writer = cluster.open("pb");
-        final Service reader = cluster.open("tc");
-        final Service rival = cluster.open("ta");
+        final Lockstep cluster;
+        final Service writer;
+        final Service reader;
+        final Service rival;
 
-        RivalledStream() {
+        RivalledStream(boolean rivalIsAtOneSite) {
+            Plan plan = Scenario.placed(
+                            Scenario.compile("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }"),
+                            Lockstep.parse("ta=0 pb=1 pc=2 tc=2"))
+                    .plan();
+            cluster = new Lockstep(Meshes.whereTheyPay(plan, List.of(new ShardSlot(0, "a", "m", rivalIsAtOneSite, 0))));
+            writer = cluster.open("pb");
+            reader = cluster.open("tc");
+            rival = cluster.open("ta");
             cluster.spread(20);
             cluster.run(500, this::flow);
         }

@@ -73,7 +73,7 @@ record Recipe(
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }
         if (edit.base().level() >= Meshes.LEVEL) {
-            plan = Meshes.whereTheyPay(plan);
+            plan = Meshes.whereTheyPay(plan, slots.all());
         }
         slots.makeUsed(plan, edit);
         Definition definition = new Definition(connector, rules, plan.with(settings), intent);
