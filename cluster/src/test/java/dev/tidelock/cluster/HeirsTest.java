@@ -171,7 +171,7 @@ class HeirsTest {
         return spoilt;
     }
 
-    private static CatalogView view(TestCluster cluster, String server) {
+    static CatalogView view(TestCluster cluster, String server) {
         return ((CatalogDirectory) cluster.member(server).directory()).view();
     }
 

@@ -1,5 +1,12 @@
 package dev.tidelock.cluster;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.cluster.shard.copy.Copy;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.CatalogMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,6 +151,34 @@ class RollingUpgradeTest {
             cluster.stop("c1");
             assertThatThrownBy(() -> start(cluster, "c1", Levels.FIRST)).hasMessageContaining("c1 is at level 2");
         }
+    }
+
+    @Test
+    void aRingIsAMeshOnlyOnceEveryServerKnowsMeshes() {
+        String ring = "main(in[0..3], out[0..3]) { { sync(in[i], out[i]) sync(in[i], out[(i + 1) % 4]) | i : <0..3> } }";
+        PlacementRule[] spread = {
+            new PlacementRule("in[*]", null, null, true), new PlacementRule("out[*]", null, null, true)
+        };
+        List<String> servers = List.of("a1", "a2", "a3", "a4");
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "a2", "a3", "a4")) {
+            servers.forEach(server -> start(cluster, server, Levels.LEAST_WRITTEN));
+            cluster.awaitWhole();
+            servers.forEach(server -> restart(cluster, server, NOW));
+            cluster.deploy("before", ring, spread);
+            cluster.admin().upgrade(FINISH);
+            cluster.deploy("after", ring, spread);
+
+            assertThat(fragments(cluster, "before")).hasSize(4).allMatch(fragment -> fragment.neighbourhood() == null);
+            assertThat(fragments(cluster, "after")).hasSize(4).allMatch(fragment -> fragment.neighbourhood() != null);
+        }
+    }
+
+    private static Stream<Fragment> fragments(TestCluster cluster, String connector) {
+        String leader = requireNonNull(cluster.status().catalog().leader());
+        CatalogMachine catalog =
+                requireNonNull(((Copy) requireNonNull(cluster.member(leader).copy(Shard.CATALOG))).catalog());
+        long id = HeirsTest.view(cluster, leader).get().requireDeployed(connector).layout().id();
+        return requireNonNull(catalog.definition(id)).plan().parts().stream().flatMap(part -> part.fragments().stream());
     }
 
     private static Map<Path, ByteString> files(Path folder) throws IOException {

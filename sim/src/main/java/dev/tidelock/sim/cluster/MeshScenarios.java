@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.tidelock.compiler.place.Meshes;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,7 @@ final class MeshScenarios {
         }
     }
 
+    @FormatMethod
     private void add(String format, Object... arguments) {
         body.append(format.formatted(arguments)).append(' ');
     }

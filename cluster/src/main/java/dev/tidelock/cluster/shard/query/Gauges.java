@@ -45,6 +45,7 @@ public final class Gauges {
             Map.entry("rounds", "Batches of steps that were put to other shards' votes"),
             Map.entry("short_prefixes", "Rounds of which a shard could do only the first steps"),
             Map.entry("aborted_rounds", "Rounds in which no step fired; they cost time and lose nothing"),
+            Map.entry("bids", "Times that a fragment of a mesh changed its bids for the ends around it"),
             Map.entry("searches_aside", "Searches for a step that were too long for one turn"),
             Map.entry(
                     "sleeps",
