@@ -559,6 +559,14 @@ No second model had read these when they were made.
 | `call_gets_another_reply --session`, `old_reply_answers_renumbered_call --control` | A stamp has no `session` any more. | With the `seq` alone, each call that is answered must get its own reply. Before, it could also get none. |
 | `test_a_first_take_at_a_log_is_heard_at_every_partition` | Its stand-in opened one partition only after the other had given an item, which is now forbidden. | No take may be sent before both have subscribed, and a later reader must not wait. |
 
+## Meshes
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `SimulationTest.promisesHoldUnderFaultsAndEveryRarePathRuns` | Its connectors are seldom meshes, so the new counter `bids` stays 0. | `MeshTest` demands that it is positive. |
+| `WaitBound` | Its bound was one for a whole region. | In a mesh, each request has its own. A tree's is as before. |
+| `RingTest.aStepAlongTwoWiresWaitsForNoOther`, `SpoiltAbsenceTest.norIfTheyAreCancelled` | They were expected to fail. | They must pass. New ones are expected to fail for a ring that keeps its tree, and for connections that close. |
+
 ## Histories
 
 | Test | Why it changed | Now |

@@ -14,6 +14,34 @@ Under load that spreads from rival to rival, until the root decides the whole ri
 | The [textbook's](textbook-negotiation.md) probes | Built earlier. It is local, but does one step in a round. |
 | **Each source's home decides its steps, and bids for their ends by age** | Built. Phase 2, the offers, the search and the verdicts are those of the tree. |
 
+## In the simulator
+
+`Harbour`, among the simulator's tests, runs `Lockstep` with 2 ms for a hop and 4 to 7 ms for a commit. Each writer keeps four puts open. Each cell is a tree, and then a mesh.
+
+| Shape | Puts a second | Median wait, ms | Longest | Fairness | Bytes for a put |
+|---|---|---|---|---|---|
+| Ring of 3 | 724, 378 | 15, 31 | 37, 38 | 0.62, 0.99 | 175, 431 |
+| Of 4 | 898, 518 | 17, 29 | 33, 45 | 0.69, 0.99 | 229, 394 |
+| Of 6 | 1,001, 784 | 20, 29 | 70, 65 | 0.42, 0.97 | 407, 395 |
+| Of 12 | 1,163, 1,728 | 35, 27 | 93, 36 | 0.17, 0.98 | 919, 367 |
+| Of 36 | 1,631, 5,135 | 50, 27 | 653, 62 | 0.04, 0.98 | 2,598, 376 |
+| Grid of 16 | 1,091, 885 | 31, 73 | 520, 110 | 0.36, 0.87 | 1,753, 2,183 |
+| Of 36 | 1,637, 2,548 | 46, 56 | 749, 76 | 0.13, 0.93 | 3,539, 2,143 |
+| Pairs of writers, 12 | 690, 1,706 | 72, 27 | 163, 67 | 0.48, 0.91 | 691, 591 |
+| 36 | 999, 4,893 | 132, 28 | 492, 84 | 0.24, 0.83 | 3,635, 613 |
+| Ring of 12 with `lossy` channels | 650, 1,729 | 24, 27 | 536, 37 | 0.06, 0.99 | 1,342, 375 |
+| Ring of 18, five rivals for each end | 814, 644 | 47, 111 | 631, 120 | 0.28, 0.96 | 2,043, 12,927 |
+| With eight | 3,845, 422 | 18, 169 | 29, 179 | 0.63, 0.94 | 2,457, 53,936 |
+
+So a mesh is chosen up to five rivals, and not for a ring of three. **A ring of four or six, and a small grid, pay for their fairness** with up to two fifths of their puts.
+
+| The mesh without one rule | Ring of 12: puts a second | Grid of 16 | Pairs | Writers that go on beside a paused fragment |
+|---|--:|--:|--:|---|
+| With all | 1,728 | 885 | 1,706 | 10 of 12 |
+| An outranked step [keeps its other ends](attempts/mesh-keeps-its-ends.patch) | 794 | 425 | 2,148 | None |
+| [No step goes along](attempts/mesh-strict-order.patch) | 830 | 270 | 1,191 | 9 |
+| A former holder's [shares are refused](attempts/mesh-refuses-shares.patch) | 1,722 | 901 | 1,660 | 9 |
+
 ## The rules as built
 
 | Rule | Why |
@@ -24,6 +52,7 @@ Under load that spreads from rival to rival, until the root decides the whole ri
 | **Bid.** A fragment bids for its step's ends with the [logical time](logical-time.md) since which the request has waited. A take's time counts once a source of the step has passed it. | All homes then order two steps alike. |
 | Bids are part of a fragment's offer. | They come and go with its mirror, so no home keeps one for a fragment that is lost. |
 | A home lends an end to the oldest bid, at once. Without a bid the end stays where it is. | A stream without rivals asks once, and an idle holder delays nobody. |
+| After a step's round has fallen short, it counts only on loans for bids that still stand. | A loan for a withdrawn bid may have gone to a rival. Trusting it at first saves a round trip. |
 | A bid stands until its round is decided, or has let go after falling short. | The end is of no use to a rival before that. |
 | **Yield.** A step that is outranked at one end bids for that alone. Patience waits for no such step. | A waiting step would otherwise keep its neighbour waiting, and so on round the ring. |
 | **Go along.** In the turn in which a step gets an end, younger ones use it too. They leave the rival one take. They pass no rival that waited while the end had nothing, unless they came within a vote's time of it. | Strict order allows one step for each round trip. Those who had to wait for a take still get them in order. |
@@ -37,12 +66,15 @@ Under load that spreads from rival to rival, until the root decides the whole ri
 | A bid can end with its round. | A timed seed. Two rivals' rounds fell short, and each took the other's ends while those were letting go. | It stands until then. |
 | A step is as old as its source. | A timed seed. A take starved, since its neighbours kept both of its sources young. | A take that has been passed counts. |
 | A home refuses the shares of a holder that has lost its loan, as in a tree. | A timed seed. An older step came and went with a polling reader, and spoilt every round of a younger one. | The first share to come gets the end. |
+| A loan that an offer shows can be used. | A timed seed. A put before a router kept trying sinks whose loans had gone, for 14 s. | Bids have serials. |
+| A put with no step in the search has none. | A polling seed. The end that it needed as a reason was outranked, and so out of the search. | No verdict while any end is hidden, if the region has reasons. |
 | Patience needs no change. | `MeshTest`. Behind a paused fragment, each waiting put kept the next one's store, four fragments deep. | No wait for a step that is outranked. |
 
 ## What remains
 
-1. **Regions that keep the tree.** A `lossy` would need its takes' homes to know when a step is being tried again. Priorities can depend on the whole region. Spouts and rules have steps without a source, and only a join's shard knows its room.
+1. **Regions that keep the tree.** Priorities can depend on the whole region. Spouts and rules have steps without a source, and only a join's shard knows its room.
 2. **A turn is a whole round.** An end belongs to one coordinator at a time, and its pledge with it, so a rival's first round has no early vote. Small rings and grids are fair now, but their nearest writers were quicker under a root.
 3. **A line of fragments** has the same rivalry as a ring, and keeps the tree, whose messages were not to change.
 4. **The bound is not proved.** A step yields only to older ones, but those may yield and return in turn. The simulator has not found a chain that breaks 2(k + 2) round trips.
-5. No fragment of a mesh [folds](folds.md).
+5. Clients that pipeline take turns by rounds, where a tree has them alternate step by step.
+6. No fragment of a mesh [folds](folds.md).

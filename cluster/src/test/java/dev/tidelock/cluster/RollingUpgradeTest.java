@@ -1,12 +1,6 @@
 package dev.tidelock.cluster;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import dev.tidelock.model.PlacementRule;
-import dev.tidelock.model.Fragment;
-import dev.tidelock.cluster.shard.copy.Copy;
-import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.CatalogMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,9 +11,14 @@ import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.restore.Restores;
+import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.engine.store.Format;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Levels;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -155,7 +155,8 @@ class RollingUpgradeTest {
 
     @Test
     void aRingIsAMeshOnlyOnceEveryServerKnowsMeshes() {
-        String ring = "main(in[0..3], out[0..3]) { { sync(in[i], out[i]) sync(in[i], out[(i + 1) % 4]) | i : <0..3> } }";
+        String ring =
+                "main(in[0..3], out[0..3]) { { sync(in[i], out[i]) sync(in[i], out[(i + 1) % 4]) | i : <0..3> } }";
         PlacementRule[] spread = {
             new PlacementRule("in[*]", null, null, true), new PlacementRule("out[*]", null, null, true)
         };
@@ -177,8 +178,13 @@ class RollingUpgradeTest {
         String leader = requireNonNull(cluster.status().catalog().leader());
         CatalogMachine catalog =
                 requireNonNull(((Copy) requireNonNull(cluster.member(leader).copy(Shard.CATALOG))).catalog());
-        long id = HeirsTest.view(cluster, leader).get().requireDeployed(connector).layout().id();
-        return requireNonNull(catalog.definition(id)).plan().parts().stream().flatMap(part -> part.fragments().stream());
+        long id = HeirsTest.view(cluster, leader)
+                .get()
+                .requireDeployed(connector)
+                .layout()
+                .id();
+        return requireNonNull(catalog.definition(id)).plan().parts().stream()
+                .flatMap(part -> part.fragments().stream());
     }
 
     private static Map<Path, ByteString> files(Path folder) throws IOException {

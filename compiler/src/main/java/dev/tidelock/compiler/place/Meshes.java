@@ -1,25 +1,25 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.automaton.search.Prospects;
-import dev.tidelock.automaton.search.Ends;
-import dev.tidelock.automaton.Patience;
-import dev.tidelock.model.End;
-import java.util.stream.IntStream;
-import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Neighbourhood;
 import dev.tidelock.model.Primitive;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the regions that negotiate as a <i>mesh</i>, and gives each of their fragments its {@link Neighbourhood}. The others keep a
@@ -39,10 +39,15 @@ public final class Meshes {
      * steps waiting for a site that they do not need.
      */
     public static Plan whereTheyPay(Plan plan, List<ShardSlot> slots) {
-        Set<Integer> atOneSite = slots.stream().filter(ShardSlot::siteDurable).map(ShardSlot::id).collect(Collectors.toSet());
-        return of(plan, region -> (hasCycle(region) && Rivalry.in(region).isLocal())
-                || (region.stream().anyMatch(fragment -> atOneSite.contains(fragment.shard()) && mayDecideForOthers(fragment, region))
-                        && Rivalry.in(region).isSlight()));
+        Set<Integer> atOneSite =
+                slots.stream().filter(ShardSlot::siteDurable).map(ShardSlot::id).collect(Collectors.toSet());
+        return of(
+                plan,
+                region -> (hasCycle(region) && Rivalry.in(region).isLocal())
+                        || (region.stream()
+                                        .anyMatch(fragment -> atOneSite.contains(fragment.shard())
+                                                && mayDecideForOthers(fragment, region))
+                                && Rivalry.in(region).isSlight()));
     }
 
     /** Makes a mesh of every cut region that can be one. */
@@ -72,17 +77,17 @@ public final class Meshes {
      * whole region, and only a join's own shard knows its room.
      */
     private static boolean hasOnlyLocalRules(Fragment fragment) {
-        return fragment.ends().stream().noneMatch(End::lossy)
-                && fragment.atoms().stream().allMatch(atom -> switch (atom.primitive()) {
-                    case Primitive.Sync _,
-                            Primitive.SyncDrain _,
-                            Primitive.AsyncDrain _,
-                            Primitive.Filter _,
-                            Primitive.Transformer _,
-                            Primitive.Router _ -> true;
-                    case Primitive.InletCheck check -> !(check.buffer() instanceof Primitive.Join);
-                    default -> false;
-                });
+        return fragment.atoms().stream().allMatch(atom -> switch (atom.primitive()) {
+            case Primitive.Sync _,
+                    Primitive.SyncDrain _,
+                    Primitive.AsyncDrain _,
+                    Primitive.Filter _,
+                    Primitive.Lossy _,
+                    Primitive.Transformer _,
+                    Primitive.Router _ -> true;
+            case Primitive.InletCheck check -> !(check.buffer() instanceof Primitive.Join);
+            default -> false;
+        });
     }
 
     /** The fragments are connected, so a tree would have one pair of neighbours fewer than fragments. */
@@ -99,11 +104,14 @@ public final class Meshes {
         if (fragment.rank() > 0 && neighbours(fragment) == 1) {
             return false;
         }
-        List<Fragment> others = region.stream().filter(other -> other.shard() != fragment.shard()).toList();
+        List<Fragment> others = region.stream()
+                .filter(other -> other.shard() != fragment.shard())
+                .toList();
         List<End> ends = others.stream().flatMap(other -> other.ends().stream()).toList();
         Prospects steps = new Prospects(others).given(Ends.IDLE, _ -> true, Patience.ENDLESS);
         return IntStream.range(0, ends.size())
-                .anyMatch(end -> ends.get(end).kind().source() && steps.jointStep(end).isPresent());
+                .anyMatch(end ->
+                        ends.get(end).kind().source() && steps.jointStep(end).isPresent());
     }
 
     /**

@@ -289,6 +289,7 @@ public final class Coordinator {
         undecided.values().stream()
                 .filter(round -> round.yetToVote.contains(piece))
                 .forEach(round -> cut(round, 0));
+        fallen.values().stream().filter(round -> round.shares.contains(piece)).forEach(looks::letOthersGo);
     }
 
     /** Something that a round may be waiting for has changed. */
@@ -490,7 +491,7 @@ public final class Coordinator {
         releaseFallen(round, region.own);
         if (!round.shares.isEmpty()) {
             fallen.put(round.id.number(), round);
-            if (retrying && round.mayRelyOnAbsence) {
+            if (retrying && round.mayRelyOnAbsence && isLettingGo(round.id.number())) {
                 looks.awaitRetry(round);
             }
         }

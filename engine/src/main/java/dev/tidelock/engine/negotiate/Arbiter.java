@@ -80,6 +80,13 @@ final class Arbiter {
         }
     }
 
+    /** Whether another fragment has a step at one of these ends. */
+    boolean isAsked() {
+        return entries.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(entry -> !entry.isWatch && entry.claim.getShard() != region.own.shard());
+    }
+
     void review() {
         if (outdated && negotiation.introductions.areOver()) {
             outdated = false;
@@ -102,6 +109,7 @@ final class Arbiter {
                 Claim claim = Claim.newBuilder()
                         .setShard(bidder.shard())
                         .setSinceNanos(bid.getSinceNanos())
+                        .setSerial(bid.getSerial())
                         .build();
                 entries.computeIfAbsent(end, _ -> new ArrayList<>(2))
                         .add(new Entry(claim, bid.getWatch(), siftings.of(end, bid.getSieve())));

@@ -71,7 +71,7 @@ final class Attempts {
     }
 
     boolean withholds(int end) {
-        return withheld.get(end) || (left.get(end) && view.holds(view.end(end)));
+        return withheld.get(end) || (left.get(end) && (bidder != null || view.holds(view.end(end))));
     }
 
     boolean isLeftBelow(int end) {
@@ -105,12 +105,12 @@ final class Attempts {
         return exhausted;
     }
 
-    /** Whether the last search found no step, though it had those ends. In a tree, it must have had all that are within reach. */
+    /** Whether the last search found no step, though it had those ends. In a tree, or where others may be reasons, it must have had all. */
     boolean isAtRest(List<Integer> ends) {
-        return exhausted
-                && (bidder == null
-                        ? withheld.isEmpty() && left.isEmpty()
-                        : ends.stream().noneMatch(this::hides));
+        if (bidder == null || view.scope.prospects().hasRivals()) {
+            return exhausted && withheld.isEmpty() && left.isEmpty();
+        }
+        return exhausted && ends.stream().noneMatch(this::hides);
     }
 
     void noteNews(int end) {
@@ -210,8 +210,11 @@ final class Attempts {
             ask(step);
             return false;
         }
-        if (bidder != null && !bid(bidder, step, since.orElseThrow(), held)) {
-            return false;
+        if (bidder != null) {
+            held = held && ends(step).allMatch(end -> bidder.mayTrust(view.end(end), since.orElseThrow()));
+            if (!bid(bidder, step, since.orElseThrow(), held)) {
+                return false;
+            }
         }
         if (!held) {
             attempt(step);

@@ -52,7 +52,13 @@ final class Bidder {
     /** The ends at which steps have been admitted in this turn. */
     private final Map<LiveEnd, Long> servedNanos = new HashMap<>(0);
 
+    /** Of the bids that stand, by end. */
+    private final Map<LiveEnd, Long> serials = new HashMap<>(0);
+
     private long admittedSince;
+
+    /** Since when the youngest request had waited whose round has fallen short. */
+    private long failedSince = Long.MIN_VALUE;
 
     Bidder(Negotiation negotiation) {
         this.negotiation = negotiation;
@@ -90,7 +96,7 @@ final class Bidder {
             }
             if (end.kind().source()) {
                 passedTicket = Math.max(passedTicket, end.usage.lastTicket());
-            } else if (end.definition.node() != End.NO_NODE) {
+            } else if (end.definition.node() != End.NO_NODE && !end.definition.lossy()) {
                 sinkSince = Math.min(sinkSince, Waits.unservedSince(lane));
             }
         }
@@ -103,6 +109,17 @@ final class Bidder {
     boolean mustYield(LiveEnd end, long sinceTicket) {
         Claim rival = olderRival(end, sinceTicket);
         return rival != null && !goesAlong(end, sinceTicket, rival);
+    }
+
+    /**
+     * Whether a step may count on the end's loan. One for a bid that has been withdrawn since may have gone to a rival. That is worth the
+     * risk once, since it saves a round trip.
+     */
+    boolean mayTrust(LiveEnd end, long sinceTicket) {
+        return sinceTicket > failedSince
+                || end.piece.isOwn()
+                || (!end.claims.isEmpty()
+                        && Long.valueOf(end.claims.getFirst().getSerial()).equals(serials.get(end)));
     }
 
     boolean isAloneAt(LiveEnd end) {
@@ -131,7 +148,14 @@ final class Bidder {
     private boolean goesAlong(LiveEnd end, long sinceTicket, Claim rival) {
         Lane first = end.first();
         Long served = servedNanos.get(end);
-        if (first == null || served == null || served != region.context.nowNanos || end.free - end.reserved < 2) {
+        if (served == null || served != region.context.nowNanos) {
+            return false;
+        }
+        if (end.definition.lossy() || !end.hasSupply()) {
+            // It always accepts, or is only a reason.
+            return true;
+        }
+        if (first == null || end.free - end.reserved < 2) {
             return false;
         }
         long rivalTicket = region.part.clock.ticketOf(rival.getSinceNanos());
@@ -160,17 +184,21 @@ final class Bidder {
     boolean revise() {
         Messages.Bids.Builder all = Messages.Bids.newBuilder().setShard(region.own.shard());
         if (negotiation.isPlanning()) {
-            collect(negotiation.view())
-                    .forEach((end, bid) -> all.addBidsBuilder()
-                            .setHome(end.piece.shard())
-                            .setEnd(end.index)
-                            .setSinceNanos(region.part.clock.stamp(bid.sinceTicket))
-                            .setWatch(bid.isWatch)
-                            .setSieve(bid.sieve));
+            Map<LiveEnd, Bid> wanted = collect(negotiation.view());
+            serials.keySet().retainAll(wanted.keySet());
+            wanted.forEach((end, bid) -> all.addBidsBuilder()
+                    .setHome(end.piece.shard())
+                    .setEnd(end.index)
+                    .setSinceNanos(region.part.clock.stamp(bid.sinceTicket))
+                    .setSerial(serials.computeIfAbsent(end, _ -> region.context.ticket()))
+                    .setWatch(bid.isWatch)
+                    .setSieve(bid.sieve));
             // A home's next leader then knows of these from the start.
             region.own.bids.getBidsList().stream()
                     .filter(bid -> negotiation.piece(bid.getHome()) == null)
                     .forEach(all::addBids);
+        } else {
+            serials.clear();
         }
         Messages.Bids bids = all.build();
         if (bids.getBidsList().equals(region.own.bids.getBidsList())) {
@@ -207,6 +235,9 @@ final class Bidder {
         Coordinator coordinator = negotiation.commit.coordinator;
         rounds.removeIf(stake -> !(coordinator.isUndecided(stake.round) && region.part.self.equals(end.owner))
                 && !coordinator.isLettingGo(stake.round));
+        rounds.stream()
+                .filter(stake -> coordinator.isLettingGo(stake.round))
+                .forEach(stake -> failedSince = Math.max(failedSince, stake.sinceTicket));
         return !rounds.isEmpty() && end.viewIndex >= 0;
     }
 }

@@ -174,7 +174,7 @@ final class Closings {
                     request.isOutranked = request.isOutranked || isOutranked(view, lane, request, limit);
                     if (request.isOutranked
                             && isUndecided(lane)
-                            && !awaitsRound(lane, request, coordinator.isRetrying())) {
+                            && !awaitsRound(lane, request, negotiation.isRetrying())) {
                         dismiss(lane, lane.position() + 1);
                     }
                 }
@@ -234,7 +234,7 @@ final class Closings {
     /** Those that have had their question go to the back, so that each has its turn if there is no time for all. */
     private void judgeAll(View view) {
         WorkLimit limit = new WorkLimit(view);
-        boolean retrying = coordinator.isRetrying();
+        boolean retrying = negotiation.isRetrying();
         for (Lane lane : List.copyOf(closing.keySet())) {
             Closing request = requireNonNull(closing.get(lane));
             if (!isUndecided(lane) || awaitsRound(lane, request, retrying)) {
@@ -281,7 +281,7 @@ final class Closings {
     /** The one test by which a request is dismissed for lack of a step. It holds only on the word of a search that has finished. */
     private boolean hasNoStep(View view, Lane lane, Closing request, long index, Patience limit) {
         LiveEnd port = lane.end;
-        boolean holds = port.custody == Custody.HERE;
+        boolean holds = port.custody == Custody.HERE || region.isMesh();
         boolean lossy = port.definition.lossy();
         if (lossy && (!holds || port.uses > 0 || view.attempts.isAttempted(port.viewIndex))) {
             // Its home binds the takes, so any step that is under way may serve this one.

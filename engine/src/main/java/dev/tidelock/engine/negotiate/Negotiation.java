@@ -75,6 +75,14 @@ public final class Negotiation {
         return end.piece.isOwn() || !region.isMesh();
     }
 
+    /** Whether a step that relied on an absence is being tried again. In a mesh, that may be another fragment's, which then still bids. */
+    boolean isRetrying() {
+        return commit.coordinator.isRetrying()
+                || (region.expectsRetry
+                        && lending instanceof Lending.ByAge byAge
+                        && byAge.arbiter().isAsked());
+    }
+
     void noteBids(Piece bidder, Messages.Bids bids) {
         offers.reportBids(bidder, bids);
         if (lending instanceof Lending.ByAge byAge && bidder.equals(piece(bidder.shard()))) {

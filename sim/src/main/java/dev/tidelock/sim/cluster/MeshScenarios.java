@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Connectors with a mesh: rings and grids of <i>cells</i>, each on a shard of its own, and other shapes that are made to negotiate so. */
 final class MeshScenarios {
@@ -16,15 +17,27 @@ final class MeshScenarios {
     private final List<String> ports = new ArrayList<>();
     private final Map<String, Integer> shards = new TreeMap<>();
 
-    private MeshScenarios(SplittableRandom random) {
+    /** How many kinds of cell it draws from. The last two have lossy channels. */
+    private final int kinds;
+
+    private MeshScenarios(SplittableRandom random, int kinds) {
         this.random = random;
+        this.kinds = kinds;
     }
 
     static Scenario draw(SplittableRandom random) {
+        return draw(random, 5);
+    }
+
+    static Scenario drawWithLosses(SplittableRandom random) {
+        return draw(random, 7);
+    }
+
+    private static Scenario draw(SplittableRandom random, int kinds) {
         List<Function<SplittableRandom, Scenario>> others =
                 List.of(Scenario::drawContested, Scenario::drawCut, Scenario::drawMixed, FoldedScenarios::drawDeep);
         Function<SplittableRandom, Scenario> draw = random.nextBoolean()
-                ? dice -> new MeshScenarios(dice).build()
+                ? dice -> new MeshScenarios(dice, kinds).build()
                 : others.get(random.nextInt(others.size()));
         while (true) {
             Scenario drawn = draw.apply(random);
@@ -39,13 +52,13 @@ final class MeshScenarios {
         int width = random.nextInt(3) == 0 ? 2 + random.nextInt(2) : 3 + random.nextInt(8);
         int cells = width < 4 && random.nextInt(3) > 0 ? width * (2 + random.nextInt(2)) : width;
         // Most have one kind of cell, so that all their steps have rivals.
-        int kind = random.nextInt(7);
+        int kind = random.nextInt(kinds + 2);
         for (int cell = 0; cell < cells; cell++) {
             List<Integer> next = cells == width
                     ? List.of((cell + 1) % cells)
                     : List.of(cell - cell % width + (cell + 1) % width, (cell + width) % cells);
             addEnds(cell);
-            addSteps(kind < 5 ? kind : random.nextInt(5), cell, next, (cell + 2) % cells);
+            addSteps(kind < kinds ? kind : random.nextInt(kinds), cell, next, (cell + 2) % cells);
         }
         return Scenario.placed(Scenario.compile("(%s) { %s }".formatted(String.join(", ", ports), body)), shards);
     }
@@ -78,6 +91,14 @@ final class MeshScenarios {
                 add("xrouter(p%d, l%d, r%d) sync(l%d, d%d)", cell, cell, cell, cell, cell);
                 add("sync(r%d, w%d) syncdrain(w%d, d%d)", cell, cell, cell, next.getFirst());
                 shards.put("w" + cell, next.getFirst());
+            }
+            // Each of them gets it if it can.
+            case 5 ->
+                Stream.concat(Stream.of(cell), next.stream()).forEach(other -> add("lossy(p%d, d%d)", cell, other));
+            // It is lost unless both can.
+            case 6 -> {
+                add("lossy(p%d, w%d) sync(w%d, d%d) sync(w%d, d%d)", cell, cell, cell, cell, cell, next.getLast());
+                shards.put("w" + cell, cell);
             }
             // It crosses a neighbour on its way.
             default -> {

@@ -260,12 +260,13 @@ public final class Simulation {
      */
     public static Summary runMesh(long seed) {
         int course = Math.floorMod(seed, 8);
+        Function<SplittableRandom, Scenario> shape = seed % 7 < 2 ? MeshScenarios::drawWithLosses : MeshScenarios::draw;
         if (course < 3) {
-            return runTimed(seed, MeshScenarios::draw, course == 2 ? 50 : 0);
+            return runTimed(seed, shape, course == 2 ? 50 : 0);
         }
         boolean limited = seed % 16 == 7;
         Function<SplittableRandom, Scenario> draw =
-                limited ? random -> MeshScenarios.draw(random).withTinyLimits(random) : MeshScenarios::draw;
+                limited ? random -> shape.apply(random).withTinyLimits(random) : shape;
         return run(seed, Pace.ERRATIC, draw, simulation -> {
             simulation.drains = false;
             if (limited) {

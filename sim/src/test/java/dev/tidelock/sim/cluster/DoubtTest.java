@@ -1,12 +1,12 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.compiler.place.ShardSlot;
-import dev.tidelock.compiler.place.Meshes;
-import dev.tidelock.compiler.Plan;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.place.Meshes;
+import dev.tidelock.compiler.place.ShardSlot;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

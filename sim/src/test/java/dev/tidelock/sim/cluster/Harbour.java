@@ -38,6 +38,11 @@ final class Harbour {
             return new Shape("pairs", cells, _ -> "xrouter(in#, l#, r#) sync(r#, out#) syncdrain(r#, l+)");
         }
 
+        /** As a ring, but each of the two readers gets the item only if it waits. */
+        static Shape lossy(int cells) {
+            return new Shape("lossy ring", cells, _ -> "lossy(in#, out#) lossy(in#, out+)");
+        }
+
         /** A put goes to the readers of so many cells in a row, which are as many rivals for each. */
         static Shape wide(int cells, int rivals) {
             return new Shape(
@@ -168,6 +173,7 @@ final class Harbour {
                 Shape.grid(6),
                 Shape.pairs(12),
                 Shape.pairs(36),
+                Shape.lossy(12),
                 Shape.wide(18, 5),
                 Shape.wide(18, 8))) {
             Plan tree = shape.plan().withFragments(fragment -> fragment.in(null));

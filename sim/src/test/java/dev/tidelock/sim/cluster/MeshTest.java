@@ -170,9 +170,10 @@ class MeshTest {
         assertThat(seeds.totals().get("bids")).isPositive();
     }
 
-    /** Rivals took each other's ends for ever, a take starved beside busy sources, and bids outlived their rounds. */
+    /** Rivals took each other's ends for ever, a take starved beside busy sources, bids outlived their rounds,
+     * stale loans spoilt every round, and a put was refused whose reason was outranked. */
     @ParameterizedTest
-    @ValueSource(longs = {80, 305, 744, 825})
+    @ValueSource(longs = {80, 305, 744, 4160, 99})
     void andWhereTheyOnceFailed(long seed) {
         assertThat(Seeds.run(Simulation::runMesh, seed, 1).failures()).isEmpty();
     }

@@ -4,6 +4,7 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.compiler.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,31 +111,33 @@ class RingTest {
 
     @Test
     void aStepAlongTwoWiresWaitsForNoOther() {
-        assertThat(List.of(0, 1, 2, 3, 4)).allMatch(middle -> isQuickBetweenNeighboursOf(middle, "sync"));
+        assertThat(List.of(0, 1, 2, 3, 4)).allMatch(middle -> isQuickBetweenNeighboursOf(middle, true));
     }
 
     /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void norInARingThatCannotBeAMesh() {
         assertThatThrownBy(() -> assertThat(List.of(0, 1, 2, 3, 4))
-                        .allMatch(middle -> isQuickBetweenNeighboursOf(middle, "lossy")))
+                        .allMatch(middle -> isQuickBetweenNeighboursOf(middle, false)))
                 .isInstanceOf(AssertionError.class);
     }
 
-    private static boolean isQuickBetweenNeighboursOf(int middle, String channel) {
+    private static boolean isQuickBetweenNeighboursOf(int middle, boolean isMesh) {
         int size = 5;
         List<String> ports = new ArrayList<>();
         List<String> wires = new ArrayList<>();
         List<String> placement = new ArrayList<>();
         for (int shard = 0; shard < size; shard++) {
             ports.add("i%1$d, o%1$d".formatted(shard));
-            wires.add("%3$s(i%1$d, m%1$d) sync(m%1$d, o%2$d)".formatted(shard, (shard + 1) % size, channel));
+            wires.add("sync(i%1$d, m%1$d) sync(m%1$d, o%2$d)".formatted(shard, (shard + 1) % size));
             wires.add("filter<\"value < 0\">(m%1$d, o%1$d)".formatted(shard));
             placement.add("i%1$d=%2$d m%1$d=%1$d o%1$d=%1$d".formatted(shard, (shard + size - 1) % size));
         }
-        Lockstep cluster = new Lockstep(
-                "(%s) { %s }".formatted(String.join(", ", ports), String.join(" ", wires)),
-                String.join(" ", placement));
+        Plan plan = Scenario.placed(
+                        Scenario.compile("(%s) { %s }".formatted(String.join(", ", ports), String.join(" ", wires))),
+                        Lockstep.parse(String.join(" ", placement)))
+                .plan();
+        Lockstep cluster = new Lockstep(isMesh ? plan : plan.withFragments(fragment -> fragment.in(null)));
         cluster.spread((middle + 2) % size, (middle + 3) % size, FAR_MILLIS);
         cluster.open("o" + (middle + 1) % size).take();
         Service writer = cluster.open("i" + middle);

@@ -19,9 +19,13 @@ class SimulationTest {
 
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS * 98 / 100);
-        // These connectors have no jobs or mailboxes. The seeds of KeyedTest and MailboxTest must take those paths.
+        // These connectors have no jobs or mailboxes, and few meshes. The seeds of KeyedTest, MailboxTest and MeshTest
+        // must take those paths.
         assertThat(Maps.filterKeys(
-                        seeds.totals(), name -> !name.equals("uncounted_retries") && !name.startsWith("extents_")))
+                        seeds.totals(),
+                        name -> !name.equals("uncounted_retries")
+                                && !name.equals("bids")
+                                && !name.startsWith("extents_")))
                 .containsKeys(Moments.all().toArray(String[]::new))
                 .containsKeys(
                         "client cancels",

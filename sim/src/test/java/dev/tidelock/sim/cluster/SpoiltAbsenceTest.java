@@ -4,6 +4,8 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.place.Meshes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,17 +25,20 @@ class SpoiltAbsenceTest {
 
     @Test
     void takesThatTimeOutHoldUpNoPutBeforeBranchingLossies() {
-        assertThat(longestWaitMillis(reader -> {
-                    if (random.nextInt(50) == 0) {
-                        reader.poll(20);
-                    }
-                }))
-                .isLessThan(BOUND_MILLIS);
+        assertThat(longestWaitMillis(branchingLossies(), this::poll)).isLessThan(BOUND_MILLIS);
     }
 
     @Test
     void norIfTheyAreCancelled() {
-        assertThat(longestWaitMillis(this::takeOrCancel)).isLessThan(BOUND_MILLIS);
+        assertThat(longestWaitMillis(branchingLossies(), this::takeOrCancel)).isLessThan(BOUND_MILLIS);
+    }
+
+    @Test
+    void norInAMesh() {
+        Plan mesh = Meshes.wherePossible(branchingLossies());
+
+        assertThat(longestWaitMillis(mesh, this::takeOrCancel)).isLessThan(BOUND_MILLIS);
+        assertThat(longestWaitMillis(mesh, this::poll)).isLessThan(BOUND_MILLIS);
     }
 
     @Test
@@ -60,7 +65,7 @@ class SpoiltAbsenceTest {
 
     @Test
     void aCancelIsAnsweredOnceTheTriesAreOver() {
-        Lockstep cluster = branchingLossies();
+        Lockstep cluster = farApart(branchingLossies());
         List<Service> readers = open(cluster, "p# q#");
         Service writer = cluster.open("in");
         cluster.run(2000, () -> {
@@ -82,7 +87,7 @@ class SpoiltAbsenceTest {
     /** Expected to fail, as the known issues say. */
     @Test
     void norIfTheirConnectionsClose() {
-        Lockstep cluster = branchingLossies();
+        Lockstep cluster = farApart(branchingLossies());
         List<String> ports = List.of(eight("p# q#", " ").split(" "));
         Map<String, Service> readers = new HashMap<>();
         Service writer = cluster.open("in");
@@ -103,6 +108,12 @@ class SpoiltAbsenceTest {
         assertThatThrownBy(() -> assertThat(millis).isLessThan(BOUND_MILLIS)).isInstanceOf(AssertionError.class);
     }
 
+    private void poll(Service reader) {
+        if (random.nextInt(50) == 0) {
+            reader.poll(20);
+        }
+    }
+
     private void takeOrCancel(Service reader) {
         if (random.nextInt(50) == 0) {
             reader.keepOpen(1);
@@ -119,10 +130,16 @@ class SpoiltAbsenceTest {
         assertThatThrownBy(() -> assertThat(puts).isPositive()).isInstanceOf(AssertionError.class);
     }
 
-    private static Lockstep branchingLossies() {
-        Lockstep cluster = new Lockstep(
-                "(in, %s) { %s }".formatted(eight("p#, q#", ", "), eight("lossy(in, a#) xrouter(a#, p#, q#)", " ")),
-                "in=0 " + eight("a#=0 p#=1 q#=2", " "));
+    private static Plan branchingLossies() {
+        return Scenario.placed(
+                        Scenario.compile("(in, %s) { %s }"
+                                .formatted(eight("p#, q#", ", "), eight("lossy(in, a#) xrouter(a#, p#, q#)", " "))),
+                        Lockstep.parse("in=0 " + eight("a#=0 p#=1 q#=2", " ")))
+                .plan();
+    }
+
+    private static Lockstep farApart(Plan plan) {
+        Lockstep cluster = new Lockstep(plan);
         cluster.spread(40);
         return cluster;
     }
@@ -131,8 +148,8 @@ class SpoiltAbsenceTest {
         return Arrays.stream(eight(ports, " ").split(" ")).map(cluster::open).toList();
     }
 
-    private static long longestWaitMillis(Consumer<Service> read) {
-        Lockstep cluster = branchingLossies();
+    private static long longestWaitMillis(Plan plan, Consumer<Service> read) {
+        Lockstep cluster = farApart(plan);
         List<Service> readers = open(cluster, "p# q#");
         Service writer = cluster.open("in");
         cluster.run(4000, () -> {
