@@ -42,6 +42,18 @@ A waking now concerns only those that went to sleep later, and wakes them at onc
 The simulator's progress oracle found one bug in 20 of the first 94 seeds: the first sleeper of a region was never woken, by an off-by-one in the searches' numbers.
 The new connectors also showed an older mistake in the history checker. It took an item that left a mailbox or bag for the last copy of one that a fifo still held, and so called true histories false.
 
+## The cost of a booking
+
+A booking is one step that uses four racks, and three more that put its resources back. At first these took 50 µs of one thread, so the benchmark stopped at 19,500 a second.
+The shares are of that thread's samples, at 8,000 a second on a busy machine. Together the two changes took its samples from 2,665 to 1,914, in one run each.
+
+| Cost | Before | Change | After |
+|---|---|---|---|
+| The index, a treap, in cache misses | 28% | A B-tree with 32 entries a node | 17% |
+| `[a, b, c, d]`, which parsed four items and encoded them again | 20% | [`Assembly`](../automaton/src/main/java/dev/tidelock/automaton/cel/Assembly.java) joins their text, if that gives the same bytes | 4% |
+
+The rest is flat: reading fields takes 12%, and the log 9%. Collections pause for longer than with a fifo, since each copies the resources that have come back since the last.
+
 ## What is left
 
 - All of a rack's items are in the heap. Paging them would put a disk read inside a search.

@@ -37,8 +37,8 @@ final class Bag extends Racked implements Cancellable {
     }
 
     @Override
-    void discard(TableRow row) {
-        super.discard(row);
+    void discard(TableRow row, Rack.Held held) {
+        super.discard(row, held);
         byKey.remove(row.key, row.id);
     }
 

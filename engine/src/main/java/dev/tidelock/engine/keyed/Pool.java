@@ -48,8 +48,8 @@ final class Pool extends Racked {
     }
 
     @Override
-    void discard(TableRow row) {
-        super.discard(row);
+    void discard(TableRow row, Rack.Held held) {
+        super.discard(row, held);
         byId.remove(row.key);
     }
 

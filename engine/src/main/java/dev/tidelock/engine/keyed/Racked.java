@@ -52,8 +52,12 @@ abstract sealed class Racked implements Kind, RackLane.Keeper permits Bag, Pool 
     }
 
     /** Drops a row and its item. */
-    void discard(TableRow row) {
-        lane.remove(held(row));
+    final void discard(TableRow row) {
+        discard(row, held(row));
+    }
+
+    void discard(TableRow row, Rack.Held held) {
+        lane.remove(held);
         table.drop(row.id);
     }
 
@@ -61,7 +65,7 @@ abstract sealed class Racked implements Kind, RackLane.Keeper permits Bag, Pool 
     public final void give(Rack.Held held) {
         TableRow row = table.row(held.number);
         table.recall(row);
-        discard(row);
+        discard(row, held);
     }
 
     @Override
