@@ -64,6 +64,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Restarting while the third copy is away](two-copies-serve.md): when one other copy is enough.
 - [Five copies](five-copies.md): a start that spares a silent server, and the replies that it has forgotten.
 - [Hollow copies](hollow-copies.md): a rebuild that a majority depends on.
+- [Takeovers](takeover.md): where the time of a failover goes, stage by stage.
 - [A slow server gives up its leads](slow-servers.md): leaders that are slow but alive.
 - [The catalog, and finding leaders without it](catalog.md): members and deployments, off the path of steps.
 - [A hundred thousand connectors](many-connectors.md): totals, indexes, deltas and pages, so that costs follow the work.

@@ -19,11 +19,12 @@ import java.util.function.BooleanSupplier;
  */
 final class Rebuild {
     private static final long PATIENCE_NANOS = 10_000 * MILLISECOND;
-    private static final long SLEEP_NANOS = 8_000 * MILLISECOND;
+    private static final long SLEEP_NANOS = 100 * MILLISECOND;
 
     private final Stage stage;
     private final World world;
     private final Tenant tenant;
+    private boolean asleep;
 
     Rebuild(Stage stage) {
         this.stage = stage;
@@ -48,7 +49,8 @@ final class Rebuild {
         boolean emptied = world.chance(0.5);
         boolean late = !emptied && world.chance(0.5);
         if (late) {
-            returning.program().pause(SLEEP_NANOS);
+            asleep = true;
+            sleep(returning);
         } else {
             returning.kill();
         }
@@ -58,6 +60,7 @@ final class Rebuild {
         }
         if (late) {
             followers.getLast().kill();
+            asleep = false;
         } else {
             returning.start();
         }
@@ -76,6 +79,13 @@ final class Rebuild {
                     leader.putBack(Machine.DATA, Map.of());
                 });
             }
+        }
+    }
+
+    private void sleep(Machine machine) {
+        if (asleep && machine.isUp()) {
+            machine.program().pause(SLEEP_NANOS);
+            world.clock.after(SLEEP_NANOS / 2, () -> sleep(machine));
         }
     }
 

@@ -1,0 +1,57 @@
+# Where a takeover's time goes
+
+**Problem.** When the hottest leader is killed, no put should wait over 250 ms, or 350 if its connector is cut. [The election](failover.md) was already short, and puts still waited 290 to 590.
+
+`benchmarks/takeover` runs one hot connector on three fresh servers of two cores each, with TLS and round trips of 4, 10 and 12 ms. The successor has never led it. Unless a row says otherwise, four such clusters ran
+side by side on 32 quiet cores, old and new in turn, in builds that logged each stage. Times are in ms.
+
+## The timeline
+
+The time since the kill at which each stage ends, as the median of three runs. The floor counts only the round trips of 12 ms between the survivors.
+
+| Stage | Floor | `hot` at 52,000: before | After | Floor, cut | `hot-cut` at 33,000: before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| The sockets close, once the kernel has freed the heap | 2 | 33 | 34 | 2 | 35 | 39 |
+| The election is won: pre-vote and vote | 26 | 72 | 76 | 26 | 81 | 78 |
+| The engine leads: the term's first commit | 38 | 110 | 100 | 38 | 119 | 113 |
+| The writer's stream is open | 38 | 152 | 123 | 38 | 168 | 123 |
+| Repeats that had been settled are answered | 50 | | 206 | 50 | 272 | 184 |
+| The tree is mended: links, standings and offers | | | | 62 | 289 | 216 |
+| The first round is sent | | | | 62 | 416 | 217 |
+| It is decided | | | | 74 | 453 | 266 |
+| New steps are answered | 50 | 304 | 256 | 86 | 501 | 314 |
+| **The longest wait** | | **332, 287, 336** | **248, 221, 268** | | **586, 545, 477** | **303, 344, 332** |
+
+The backlog is gone 100 to 200 ms later. A successor that has led the connector before took 110 ms, on four shared cores, from its engine's start to new steps of `hot-cut`, where a fresh one took 380. So most of the excess was work that is done for the first time.
+
+## What was kept
+
+The first four were timed only together. Their shares are read from the timeline.
+
+| Change | Cause | Gain |
+|---|---|---|
+| A follower compiles its fragments' expressions, and keeps them. | Its rehearsal built no automaton for a fragment that waits for neighbours. The first turn that planned took 128 to 148 ms. | 130, if cut |
+| A stream that goes on from an earlier one opens without a commit, if its part has nothing unsaved. | A client repeats nothing before `opened`, which waited for an empty record. | 20 to 40 |
+| The drill's engines fail over, with repeats. | A takeover caused 295 deoptimisations, and the compiler then took 40% of the successor's processor time. | With the next row, 45 to 60 |
+| The balancer rests for a second before its first review. | The killed server also led the catalog, and that cold code ran beside the takeover. | |
+| An absent rival's partners are found only when a step needs them. | A root that lost a neighbour listed every step of each region. With a third of `tenfold` that was 154 of its loop's 1,000 ms in a profile. | Those 154 ms of processor time |
+
+The drill has since been given backlogs too, since a profile showed that the branches for large repeats were still missing.
+
+## What was dropped
+
+| Design | Longest wait | Why not |
+|---|---|---|
+| No speculation in the compiler (`PerMethodTrapLimit=0`) | `hot-cut`: 268, 293, 287 against 303, 344, 332 | It would change all compiled code for good, to gain 45 once. What that costs a put was not measured. |
+| Compiler threads at nice 10 | `hot-cut`: 281, 305, 293 against the same | On two busy cores the compiler would get a tenth of its share, which should lengthen a cold start under load. That was not measured. |
+| [Repeats go to the likeliest successor during the election](attempts/repeats-during-the-election.patch) | `hot` on four shared cores: 272, 320 against 307, 332 | The successor reads them only once it leads, so only the upload overlaps. Any gain was within the noise. |
+| [Repeats start slowly](attempts/repeats-start-slowly.patch), so that the oldest are answered first | 305, 340 against the same | The first answers came 15 to 30 ms sooner, and later puts waited longer than those had. |
+
+**Wrong guesses.** That the time after the streams were open went into mending the tree: most was the one turn that compiled expressions. And that the failure detector's patience grows at peak: in the logs of two runs on 80 machines, silent leaders were given up after 401 to 484 ms.
+
+## What is left
+
+- About 200 deoptimisations remain, in Raft, TLS and Netty, which no drill reaches. So do about 220 classes that are loaded for the first time.
+- Between an open stream and the first answers, one loop reads, checks, logs and sends 3 MB of repeats.
+- A follower compiles only its own fragments' expressions. A root still compiles those that it is offered in its first turn.
+- The 35 ms before the sockets close are the kernel's.
