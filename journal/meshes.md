@@ -42,6 +42,11 @@ So a mesh is chosen up to five rivals, and not for a ring of three. **A ring of 
 | [No step goes along](attempts/mesh-strict-order.patch) | 830 | 270 | 1,191 | 9 |
 | A former holder's [shares are refused](attempts/mesh-refuses-shares.patch) | 1,722 | 901 | 1,660 | 9 |
 
+## On real servers
+
+`benchmarks/meshes` runs the same three shapes with a server for each fragment, and 4 ms between any two. One run with 12 servers on four cores of a busy machine gave a fairness of 0.79 for the ring, 0.80 for the grid and 0.88 for the pairs.
+Its waits, of 85 to 266 ms, were those for the processors.
+
 ## The rules as built
 
 | Rule | Why |
