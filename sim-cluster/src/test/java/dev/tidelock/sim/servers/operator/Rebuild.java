@@ -14,17 +14,15 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * A copy returns to a backlog, with its disk or with none, and the other follower dies as it begins to fetch that, or even before it wakes. If it then becomes
+ * A copy returns to a backlog, with its disk or with none, and the other follower dies as it begins to fetch that, or even before it starts. If it then becomes
  * hollow, the shard must commit again. If it had its disk, the leader then loses its own, and the audit must still find every item.
  */
 final class Rebuild {
     private static final long PATIENCE_NANOS = 10_000 * MILLISECOND;
-    private static final long SLEEP_NANOS = 100 * MILLISECOND;
 
     private final Stage stage;
     private final World world;
     private final Tenant tenant;
-    private boolean asleep;
 
     Rebuild(Stage stage) {
         this.stage = stage;
@@ -49,8 +47,8 @@ final class Rebuild {
         boolean emptied = world.chance(0.5);
         boolean late = !emptied && world.chance(0.5);
         if (late) {
-            asleep = true;
-            sleep(returning);
+            // Only after a planned stop can it start with one other copy in reach.
+            returning.stop();
         } else {
             returning.kill();
         }
@@ -60,10 +58,8 @@ final class Rebuild {
         }
         if (late) {
             followers.getLast().kill();
-            asleep = false;
-        } else {
-            returning.start();
         }
+        returning.start();
         boolean hollow = holdUpFetch(returning, folder, late ? () -> {} : followers.getLast()::kill);
         returning.disk.heal();
         if (hollow) {
@@ -79,13 +75,6 @@ final class Rebuild {
                     leader.putBack(Machine.DATA, Map.of());
                 });
             }
-        }
-    }
-
-    private void sleep(Machine machine) {
-        if (asleep && machine.isUp()) {
-            machine.program().pause(SLEEP_NANOS);
-            world.clock.after(SLEEP_NANOS / 2, () -> sleep(machine));
         }
     }
 
