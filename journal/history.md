@@ -32,8 +32,8 @@ A coordinator sees three kinds of put other than they were put. The votes bring 
 
 | Oracle | Judges |
 |---|---|
-| `HistoryOracle`, in `sim/seeds history` | Connectors of every kind under the engine's faults, with moves, changes, restores, trims and expiry |
+| `HistoryOracle`, in `sim/seeds history` | Connectors of every kind under the engine's faults, with moves, changes, restores, trims, expiry and small limits |
 | `Archive`, in `sim/seeds cluster` | The admin API on whole servers, also while a change is under way |
 | `faults/exactly_once/history_equals_clients_record.py` | Real servers under kills, a pause, a move, a change and a restore |
 
-No simulator draws a history together with `--max-bytes` or with partitions. Fault scripts cover those.
+No simulator draws a history together with partitions. Fault scripts cover that.

@@ -81,7 +81,11 @@ final class PutLane extends Lane {
     public void dismiss(long limit) {
         for (long index = position(); index < Math.min(limit, passed.end()); index = Math.max(index + 1, position())) {
             fireAllStopped();
-            client.dismiss(passed.at(index).seq + 1);
+            // Their steps may have brought the port to a limit, at which it offers no more.
+            Put put = passed.get(index);
+            if (put != null) {
+                client.dismiss(put.seq + 1);
+            }
         }
     }
 

@@ -21,6 +21,7 @@ final class Limiter {
     private final Map<Integer, List<BacklogUse>> uses = new TreeMap<>();
     private long diskBytes = Long.MAX_VALUE;
     private boolean isSavedAtLimit;
+    private boolean records;
     private long heardUntilNanos = Long.MIN_VALUE;
 
     Limiter(World world) {
@@ -30,6 +31,15 @@ final class Limiter {
     void start(long bufferDiskBytes) {
         diskBytes = bufferDiskBytes;
         exchange();
+    }
+
+    /** Whether a limit can close the end. A history closes the ports for puts. */
+    boolean concerns(End end) {
+        return end.kind() == End.Kind.PUSH || (end.kind() == End.Kind.PUT && records);
+    }
+
+    void noteHistory() {
+        records = true;
     }
 
     void freeDisks() {
@@ -67,6 +77,10 @@ final class Limiter {
                         stored.end().kind() == End.Kind.PUSH || stored.end().kind() == End.Kind.POP)
                 .forEach(stored -> liveBytes.put(stored.items(), stored.liveBytes()));
         long bytes = parts.size()
+                + parts.stream()
+                        .filter(PartStore::hasHistory)
+                        .mapToLong(part -> part.history().bytes())
+                        .sum()
                 + liveBytes.values().stream().mapToLong(Long::longValue).sum();
         isSavedAtLimit =
                 exceedsMaxBytes(bytes) || liveBytes.keySet().stream().anyMatch(items -> items.diskBytes() > diskBytes);

@@ -217,7 +217,7 @@ final class ProgressOracle {
             return !inDoubt.contains(stored.end().name())
                     && ((stored.end().lossy() && certain(index))
                             || switch (stored.end().kind()) {
-                                case PUT, TAKE -> !waiting(stored).isEmpty();
+                                case PUT, TAKE -> !waiting(stored).isEmpty() && !mayBeLimited(index);
                                 case PUSH -> hasRoom(stored) && !mayBeLimited(index);
                                 case POP -> head(stored) != null;
                                 case CELL -> true;
@@ -269,7 +269,7 @@ final class ProgressOracle {
 
         /** Which buffers stay open at a limit is left to {@code TinyLimitsTest}. */
         boolean mayBeLimited(int index) {
-            return ends.get(index).end().kind() == End.Kind.PUSH && world.limiter.isReached();
+            return world.limiter.concerns(ends.get(index).end()) && world.limiter.isReached();
         }
 
         @Override

@@ -307,6 +307,10 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, plan.with(Settings.DEFAULT.withPatienceMs(millis)));
     }
 
+    Scenario withMaxBytes(long bytes) {
+        return new Scenario(connector, plan.with(plan.settings().withMaxBytes(bytes)));
+    }
+
     /** An item has a few bytes. */
     Scenario withTinyLimits(SplittableRandom random) {
         return new Scenario(connector, plan.with(new Settings(random.nextInt(4), 1L << random.nextInt(8))));

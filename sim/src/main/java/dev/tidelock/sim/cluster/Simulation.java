@@ -184,7 +184,7 @@ public final class Simulation {
         });
     }
 
-    /** As {@link #run}, on a connector of any kind that records its steps. Of five seeds, one has restores, one trims, and one keeps its steps briefly. */
+    /** As {@link #run}, on a connector of any kind that records its steps. Of five seeds, one has restores, one trims, one keeps its steps briefly, and one has a small limit. */
     public static Summary runRecorded(long seed) {
         List<Function<SplittableRandom, Scenario>> draws = List.of(
                 Scenario::draw,
@@ -198,8 +198,16 @@ public final class Simulation {
         int course = Math.floorMod(seed, 5);
         var recording = new Recording(course == 2 ? 1500 : 3_600_000, HistoryOracle.KEY);
         Function<SplittableRandom, Scenario> draw = draws.get(Math.floorMod(seed, draws.size()));
-        return run(seed, Pace.ERRATIC, random -> draw.apply(random).withHistory(recording), simulation -> {
+        Function<SplittableRandom, Scenario> recorded = random -> {
+            Scenario plain = draw.apply(random);
+            return (course == 3 ? plain.withMaxBytes(256L << random.nextInt(5)) : plain).withHistory(recording);
+        };
+        return run(seed, Pace.ERRATIC, recorded, simulation -> {
             World world = simulation.world;
+            if (course == 3) {
+                world.limiter.noteHistory();
+                world.limiter.start(Long.MAX_VALUE);
+            }
             var oracle = new HistoryOracle(world, recording, simulation.random.split());
             simulation.drains = false;
             if (course == 1) {

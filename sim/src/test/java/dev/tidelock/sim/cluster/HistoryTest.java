@@ -32,6 +32,7 @@ class HistoryTest {
                         "steps are found by key",
                         "history is trimmed",
                         "history has expired",
+                        "max-bytes is reached",
                         "redeploy",
                         "restore");
         assertThat(Stream.of("runs", "parts_arrived", "negotiated_steps", "early_votes", "held_drops")
