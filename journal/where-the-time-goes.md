@@ -104,3 +104,24 @@ The connectors that fell 50 s behind had been moved to [a slow processor that th
 ## With that balancer, and a fairer share of a full thread
 
 **Question.** Does any connector still fall behind for good? And what are the longest waits on these machines when the hottest leader is killed, cut off, or returns, and does `tenfold` hold 400,000?
+
+One cluster ran 17b76b68. Its hosts were quiet, and took a tenth of a core from the mean machine, so it cannot be compared with the runs above. All of each rate completed, and none was held.
+
+| Workload | Offered | Measured, s | Typical put | Slowest 1% | Mean machine's cores: computing, sending, lost, idle | Packets a second | Why the last were last |
+|---|--:|--:|--:|--:|---|--:|---|
+| Quaymark | 800,000 | 50 | 33 | 1,950 | 0.43, 0.60, 0.13, 0.81 | 4,570 | More work: the hottest `manifest` stayed 1 to 2 s behind. `clearance` had a p99 of 319, and `gate` 104 to 131. |
+| `keyed` | 1,000,000 | 60 | 35 | 144 | 0.52, 0.66, 0.10, 0.68 | Not kept | One `dispatch` partition fell 3 s behind for 15 s. `clearance` had a p99 of 172, and `manifest` 75. |
+| `tenfold` | 400,000 | 40 | 64 | 10,748 | 0.52, 0.85, 0.19, 0.42 | 9,820 | The machines are full of packets, so a commit takes 26. The hottest `clearance` stayed 10 s behind, and the median load machine's typical p99 was 173. |
+
+A far put to `gate` now has a median of 49 to 53, and `clearance` sets the typical second's p99. Its 22 ms for the votes [cannot be saved as `gate`'s were](../docs/internals/ballots.md).
+
+The faults hit Quaymark at 400,000. Each cell is the longest wait in one fault, and without faults a second's longest was about 120, with peaks of 300 to 700 a few times a minute.
+
+| Fault at the leader of the hottest | `manifest` | `clearance` | `gate` | Target |
+|---|--:|--:|--:|--:|
+| Kill | 303 | 651 | 381 | 400 |
+| Cut off | 606 | 709 | 1,761 | 900 |
+| It has restarted, and takes its shard back | 260 | 660 | 170 | 300 |
+| The cut has healed, and it takes its shard back | 105 | 270 | 397 | 300 |
+
+The elections took 70 to 100 ms after a kill, and none came without a fault. In the misses the new leader then fell further behind for 2 to 4 s.
