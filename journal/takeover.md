@@ -49,6 +49,22 @@ The drill has since been given backlogs too, since a profile showed that the bra
 
 **Wrong guesses.** That the time after the streams were open went into mending the tree: most was the one turn that compiled expressions. And that the failure detector's patience grows at peak: in the logs of two runs on 80 machines, silent leaders were given up after 401 to 484 ms.
 
+## On 80 machines
+
+Quaymark at 400,000, at 17b76b68, with one fault of each kind for each of the three hottest leaders. No false election came.
+
+| Longest wait | `manifest` | `clearance` | `gate` | Goal | 0.5.0, at 240,000 |
+|---|--:|--:|--:|--:|--:|
+| Killed | 303 | **651** | 381 | 400 | 416 |
+| Cut off | 606 | 709 | **1,761** | 900 | 1,958 |
+| Returns after a restart | 260 | **660** | 170 | 300 | 979 |
+| Returns after the cut | 105 | 270 | **397** | 300 | |
+
+The large misses are not the election's. `gate` had a new leader about 0.65 s after the cut, and its waits went on growing for a second more. `clearance`'s stayed near 600 ms for three to four seconds.
+So the new leader was completing no more than arrived. The guess is cold code on two busy cores, since no profile was taken. `gate`'s successor also led the catalog, and the balancer had it at 125% of its share.
+
+A `gate` alone on four shared cores showed the same shape: no timer was waited out, steps resumed 0.2 s after the takeover, and waits grew for 0.3 s more. No drill has a merger across a cut, which is the first thing to try.
+
 ## What is left
 
 - About 200 deoptimisations remain, in Raft, TLS and Netty, which no drill reaches. So do about 220 classes that are loaded for the first time.
