@@ -156,6 +156,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Batching before the machine is full](pressure.md): holding p99 on small machines.
 - [Overload, and what the fault tests found](overload-and-faults.md): a load that cannot be held.
 - [A cut item, logged once](logged-once.md): why a reader's shard can leave a stream out of its log, with no log for each server.
+- [Where a cut put's time goes](hops-of-a-cut-put.md): each wait on 80 machines, ballots, and what stands in the way.
 - [The cost of a put](cost-of-a-put.md): trimming a flat profile.
 - [The regression of 0.3.0, and the cheap gains](cheap-gains.md): winning back a lost rate.
 - [Paying for each batch](pay-per-batch.md): work for each message in place of each put.
