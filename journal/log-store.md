@@ -21,7 +21,7 @@ a second, a small process, and a copy that survives a torn, damaged or full disk
 - **Any disk error ends the run**, and `Keeper` starts another through the gate. On a 48 MB tmpfs filled under a leader
   and then under a follower, the other two went on, and the copy had caught up 0.4 and 0.6 s after space was freed.
 - **Fsyncs are not shared between groups.** Not tried: the design has few groups on a server, each with large batches.
-- **Snapshots** follow 128 MiB of log, or four times the last snapshot's size, a little earlier at random. One of over 1 MiB is followed by the next only after 5 s, or 384 MiB.
+- **Snapshots** follow 128 MiB of log, or four times the last snapshot's size, a little earlier at random.
 
 ## Throughput
 

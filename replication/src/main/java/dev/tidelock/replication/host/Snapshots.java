@@ -12,7 +12,6 @@ import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,15 +22,6 @@ final class Snapshots {
 
     /** Keeps snapshots a small share of what is written, and gives a copy time to fetch one and catch up. */
     private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
-
-    /**
-     * A busy shard's snapshot is mostly items in flight, which the disk must write and soon discard. So one of this size or more is not
-     * followed by the next within that time, unless the log has grown to so many times its usual length.
-     */
-    private static final long COSTLY_BYTES = 1 << 20;
-
-    private static final long LEAST_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final int LONGER_IF_BUSY = 3;
 
     private static final int SOONER_IF_SHORT = 4;
     private static final int SOONER_IF_CRAMPED = 8;
@@ -50,7 +40,6 @@ final class Snapshots {
     private long deliveredBytes;
     private long replayedIndex = Long.MAX_VALUE;
     private long lastBytes;
-    private long takenAtNanos = Long.MIN_VALUE / 2;
     private boolean taking;
 
     Snapshots(Run run) {
@@ -79,14 +68,9 @@ final class Snapshots {
     void takeIfDue(long index) {
         boolean shortOfSpace = run.setting.shortOfSpace;
         long dueBytes = Math.max(run.setting.options.snapshotAfterBytes(), LOG_BYTES_PER_SNAPSHOT_BYTE * lastBytes);
-        if (bytesSinceLast >= earliness * (shortOfSpace ? sooner(dueBytes) : laterIfBusy(dueBytes)) && canTake(index)) {
+        if (bytesSinceLast >= earliness * (shortOfSpace ? sooner(dueBytes) : dueBytes) && canTake(index)) {
             take(index, shortOfSpace);
         }
-    }
-
-    private long laterIfBusy(long dueBytes) {
-        boolean isBusy = lastBytes >= COSTLY_BYTES && run.nowNanos() - takenAtNanos < earliness * LEAST_GAP_NANOS;
-        return isBusy ? Math.max(dueBytes, LONGER_IF_BUSY * run.setting.options.snapshotAfterBytes()) : dueBytes;
     }
 
     /** Only a snapshot frees the log, so the log must not take the room in which the next is written. */
@@ -120,7 +104,6 @@ final class Snapshots {
     private void take(long index, boolean shrinksLog) {
         fetch.abandon();
         taking = true;
-        takenAtNanos = run.nowNanos();
         bytesSinceLast = 0;
         Checkpoint checkpoint = run.raft.checkpointAt(index);
         boolean sweeps = hasReplayed(index);
