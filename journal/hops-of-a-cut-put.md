@@ -36,8 +36,7 @@ And that `clearance`'s 1,024 places slowed its catching up. In simulated time, a
 | Four crossings for a put to `gate` | [Ballots](../docs/internals/ballots.md): two | Below |
 | `gate` [had one slice in a turn](bugs/busy-connector-starves-on-full-thread.md), which was 3% of a full thread | Busy parts get half | Shown only in a unit test |
 | At 350,000 a second, half of a reader's 32,768 takes last 47 ms, and puts waited 50 ms for them | It tops them up after 4,096 | `hot-cut` at 350,000 missed its one run before, and held one of three after |
-| A stream that was behind passed the 16 MiB of copies, so its readers' shards logged half of all items. That doubled the writes, and kept it behind. | The coordinator waits for acknowledgements, and a reader's shard defers 6 MiB in place of 3 | In `DeferredSharesTest`, bytes logged for an item of 1,000: 1,630 before, 1,304 and 1,595 with each, 1,161 with both |
-| At 56 MB of log a second, a snapshot of items in flight came every 2 s, and the disk discarded each | At most every 5 s | Below |
+| A stream that was behind passed the 16 MiB of copies, so its readers' shards logged half of all items. That doubled the writes, and kept it behind. | The coordinator waits for acknowledgements, and a reader's shard defers 6 MiB in place of 3 | In `DeferredSharesTest`, bytes logged for an item of 1,000: 1,630 before, 1,304 and 1,595 with each, 1,161 with both. On 32 cores a stream that was behind wrote 2,300 to 2,600 bytes a put in place of 3,300 to 3,600, **and caught up no faster**. |
 
 ### Ballots
 
@@ -63,6 +62,25 @@ In the table above it is 79, with another workload.
 
 The first version let a fold's lane skip no index when a recall settled a put that had left it. The mirror had spent that index, and the client's later puts waited for good. Timed seeds found it.
 Of seven rules that were taken out of the engine, 250 seeds caught two. Four more have scripted tests, and the seventh only the model.
+
+## On one machine
+
+32 cores, with three sites. No run had a violation. *Stolen* is the cores that the host took.
+
+| Workload | Commit | Measured | Completed, thousands | p99, ms | Stolen | The disk: ms a write; time discarding |
+|---|---|---|---|---|---|---|
+| `hot-cut` at 350,000 | e2458914 | 60 s | 322; **350**; 311 | 4,850; **36**; 8,061 | 0 | 0.7, 0.2, 0.9; under 5% |
+| At 350,000; at 400,000 | b989907d | 12 s | 307; 325 | 5,177; 3,965 | 0; 0.6 | 0.5; under 3% |
+| `hot-keyed` at 900,000 | 7f56484c | 60 s | 683; 902; 909 | 24,117; 680; 2,261 | 3.4; 0.4; 1.1 | 5.0, 2.6, 4.4; 20 to 28% |
+| | b989907d | 15 s | 471 | 11,141 | 6.7 | 11.8; 30% |
+| Quaymark at 650,000 | c22e5df7 | 60 s | 420; 366; 323 | About 58,000 | 0.4; 8.8; 6.3 | 18, 17, 22; 63 to 96% |
+
+- **`hot-cut` has two states.** Once it is behind, records grow and commits take 14 to 18 ms in place of 8. The hub's engine is then busy for 70% of the time, and completes about 315,000.
+- **`hot-keyed` is at the one disk's limit** of about 1.5 GB a second. Its p99 is 50 in the seconds when the disk keeps up.
+- **Quaymark's runs were behind by 16 s when their warm-up ended,** on a machine whose disk gave 740 to 920 MB a second, where 1,140 are needed. Another machine had completed the rate an hour before, with writes of 0.8 ms.
+  These runs do not show whether the host or a change in between was at fault.
+
+The last two commits had [an attempt](attempts/fewer-snapshots-when-busy.patch) to spare the disk, with at most one snapshot in 5 s. It showed no gain in those runs and lengthens a restart, so it was taken out.
 
 ## What stands in the way
 

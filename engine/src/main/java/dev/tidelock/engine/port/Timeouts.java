@@ -243,6 +243,10 @@ final class Timeouts {
     }
 
     void noteFailedRound() {
+        if (lane.isHeld()) {
+            // A verdict on later requests has taken the held ones for served.
+            dismissedLimit = Math.min(dismissedLimit, lane.position());
+        }
         Request first = lane.waiting.get(lane.position());
         if (lane.isHeld() && first != null && first.awaitsVerdict()) {
             first.failedRounds++;

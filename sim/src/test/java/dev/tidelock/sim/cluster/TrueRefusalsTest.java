@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
@@ -21,6 +22,45 @@ class TrueRefusalsTest {
 
     /** A filter cannot read it within the work of one turn's verdicts. */
     private static final Value COSTLY = Value.json('"' + "x".repeat(700_000) + '"');
+
+    @Test
+    void aVerdictOnALaterPutDoesNotRefuseOneWhoseCommitWasLost() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, x, y) { sync(a, m) sync(b, m) filter<\"value > 0\">(m, x) filter<\"value < 0\">(m, y) }",
+                "a=1 b=2 m=0 x=0 y=0");
+        Service writer = cluster.open("a");
+        cluster.open("x").takeAll(2);
+        cluster.run(20);
+        cluster.host(0).stalled = true;
+        writer.session.put(1, item(1), 0);
+        writer.session.put(2, item(-1), 0);
+        cluster.run(20);
+
+        cluster.elect(0);
+        cluster.open("x").takeAll(2);
+        cluster.run(500);
+
+        assertThat(writer.hears()).endsWith("1 completed", "2 refused");
+    }
+
+    /** Expected to fail, as the known issues say. Each such round voids a rival's that follows it. */
+    @Test
+    void noRoundIsBegunInVainBehindARefusalThatMustWait() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, x, y) { sync(a, m) sync(b, m) filter<\"value < 0\">(m, x) lossy(m, y) }",
+                "a=1 b=2 m=0 x=0 y=0");
+        cluster.host(0).saveMillis = 10;
+        Service writer = cluster.open("a");
+        cluster.run(20);
+        writer.session.put(1, item(1), Session.NO_TIMEOUT);
+        writer.session.put(2, item(-1), 0);
+        writer.session.put(3, item(1), Session.NO_TIMEOUT);
+        cluster.run(500);
+
+        assertThat(writer.hears()).endsWith("1 completed", "2 refused", "3 completed");
+        assertThatThrownBy(() -> assertThat(cluster.count("aborted_rounds")).isZero())
+                .isInstanceOf(AssertionError.class);
+    }
 
     @Test
     void aTakeWaitsForTheItemThatIsCrossingASplitBuffer() {
