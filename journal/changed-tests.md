@@ -527,8 +527,6 @@ A model that did not write 8d64e55d read its tests.
 
 ## Deferred shares
 
-No second model had read these when they were made.
-
 | Test | Change |
 |---|---|
 | The simulator's `Leadership` | It compares no leader with a follower while that leader defers a share, since its state is then ahead of all that it has logged. Later comparisons cover what it logs in their place. |
@@ -537,11 +535,9 @@ No second model had read these when they were made.
 ## Idle Python sessions
 
 `test_idle_sessions_cost_nothing_and_still_say_done` measured the second idle second of 1,000 sessions. They now give up their streams then, which takes 62 to 74 ms of processor time once; later seconds take 1 to 18.
-It now measures the sixth second, against the same 50 ms. No second model has reviewed this yet.
+It now measures the sixth second, against the same 50 ms.
 
 ## The cluster simulator's operator
-
-No second model had read these when they were made.
 
 | Test | Change |
 |---|---|
@@ -604,3 +600,45 @@ No second model had read these when they were made.
 |---|---|---|
 | `InheritanceTest.aBagOrAPoolCrossesByItsNameAlone` | It wanted `--keep` offered where no buffer could take the items. | That refusal must offer only `--drop`. |
 | `RoutingClient` | It repeated a resume with the same generation for ever, after new partitions had ended that one. HTTP, which it stands for, draws one for each call. | Each try has its own generation. It must still get an answer, with the right `seq`. |
+
+## A review of the changes since 0.5.0
+
+This review is by a model that wrote none of the changes. It covers the sections from "Deferred shares" on, and the removed lines of the other tests since 94e081a6.
+The verdicts come from reading, unless a run is named. `faults/cases.txt` and `faults/guards.txt` lost no line. Of `verify`, only the checker and its rules for tickets and fates were read.
+
+The listed changes are **as strict** or stricter, but for these:
+
+| Test | What it no longer catches |
+|---|---|
+| `Leadership` with deferred shares | A leader that differs from its log only while it defers |
+| The idle Python sessions | Any cost in the first five idle seconds. The 62 to 74 ms that failed it now have no limit. |
+| `Healing`'s `recover` | A shard that needs an operator after one bad disk, if it waits for a removed server. That is a bug of the product, and a known issue. `DeadLeaverTest` pins the wait. |
+| `UnfitDiskTest` | Needless further calls |
+| `Client.opened` | An old `done` from a deposed leader. The product changed here (2502104a1), and only for streams, so HTTP's `peek` still waits for a commit. |
+| `WaitBound` in a mesh | It allows 2(k + 2) round trips, and k counts rivals' neighbours too. So it does not demand six or sixteen where only one or two fragments can decide for a step's ends. |
+| `BacklogCopyTest` | That wait at level 3. A new test has the hollow copy there, but does not ask that `status` and `why` show a wait. |
+| `release_under_kills` | Nothing of the old. A cancel of a running job is demanded only with long leases and no faults. |
+| `test_a_first_take_at_a_log_is_heard_at_every_partition` | That a new subscriber gets items while a partition is down. It now demands that such a reader waits, so that it misses none. |
+
+These were not listed:
+
+| Change | Verdict |
+|---|---|
+| Raft's `Rollbacks` starts the one good copy first, if all others of four or five were replaced (4b0a5014d) | **Weaker.** Without that, `sim/seeds raft` 8476 and 11003, of 12,000, fail `NO_SILENT_LOSS`. The others elect a leader while the good copy is down, and it is set aside on its return, where promise 7 has the shard stop. [Operations](../docs/operations.md#rollbacks-that-go-unnoticed) now says so. No test has that order. |
+| `GenerationsTest` no longer searched the snapshot for an unused name | **Was weaker.** It does again at level 2, and passes. At level 3, where names retire to disk, it asks only that the port lists no client. The rest is stricter, since it runs at both levels. |
+| `RaftSimulationTest`'s seed 16852, deleted | As strict. The new mix draws another run from it, and the script `gate-old-log-names-a-leaver.txt` has the case. |
+| Raft's `Scrutineer` | As strict for groups that never had more than three members. In others a restarted voter may vote again unless it has confirmed, and only confirmed votes elect. `ONE_LEADER_A_TERM` is unchanged. |
+| The engine simulator's `Connection.failed` | As strict for what existed. It excuses only a seek that gave up within 300 ms of a disk read, or that asked for an offset which is gone. |
+| `Leadership.compareSample` | As strict. It reads a whole sweep, and compares the same. |
+| `ProgressOracle` at `--max-bytes` | As strict. A put may wait there only if the connector has a history, as promised. |
+| `Archive`'s `<`, now `<=` | Stricter. The check also applies if the trim and the backup share an instant. |
+| `RoutingClient`, after cluster seed 306 | As strict for HTTP. No simulated router now repeats a resume with one generation. |
+| `Rebuild` stops its late copy, where it paused it | The pause held up the simulated client, which the scenario awaited. A copy that wakes is now only in `rebuild_large_backlog --late`. |
+| `Healing` ignores problems that name partitions | They are the three of `PartitionStatus`, which ask for a deploy. After a `recover` with no answer it is stricter, since only the repeat's list excuses a plain connector's loss. |
+| `Leftovers` | Stricter. It looked for chunks in a folder that has none. |
+| `sim/seeds retries` | Its search has a fiftieth of the usual work, and leaves most histories undecided. |
+| `FormerNamesTest`, `BlankClientsTest` | They pin level 2's behaviour. The first was expected to fail, and now asserts a proven limit. |
+
+The review found one wait that promise 5 forbids. After a stream, a port stays pledged though no step is in doubt, and a put that its filter would drop then waits for the coordinator.
+The window was under 40 ms at level 2, and is up to 200 ms with ballots. Casting none behind a filter restores the old window, but a far put to a gate like Quaymark's then takes 46 ms for 24, at a simulated round trip of 20.
+`BallotsTest.aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded` is expected to fail.

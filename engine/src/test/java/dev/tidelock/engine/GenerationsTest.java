@@ -293,6 +293,12 @@ class GenerationsTest {
         back.session.close();
         run();
 
+        if (level < 3) {
+            var snapshot = new ByteArrayOutputStream();
+            state.snapshot().writeTo(snapshot);
+            assertThat(ByteString.copyFrom(snapshot.toByteArray()).toStringUtf8())
+                    .doesNotContain("crane");
+        }
         failOver();
         assertThat(engine.admin().report().getFirst().ends())
                 .allMatch(end -> end.clients().isEmpty());

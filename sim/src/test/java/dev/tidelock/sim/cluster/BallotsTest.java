@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
@@ -188,6 +189,26 @@ class BallotsTest {
         cluster.run(3000);
 
         assertThat(poller.hears()).endsWith("1 refused");
+    }
+
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded() {
+        cluster = new Lockstep(MERGER.replace("sync(a, m)", "filter<\"value >= 0\">(a, m)"), FOLDED);
+        writer = cluster.open("a", "writer");
+        cluster.open("out").takeAll(10_000);
+        stream(400);
+        cluster.runUntil(1000, () -> writer.completions() == sent);
+        cluster.run(60);
+        cluster.host(HUB).paused = true;
+        cluster.elect(WRITERS);
+
+        Service late = cluster.open("a", "late");
+        cluster.run(10);
+        late.put(Service.item(-1));
+        cluster.run(3000);
+
+        assertThatThrownBy(() -> assertThat(late.completions()).isOne()).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -550,7 +550,6 @@ class MemoryTest {
         assertThat(reader.completions()).isZero();
     }
 
-    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void theWaitForAStepThatIsTooLargeIsReportedAndHasAWayOut() {
         Lockstep cluster = new Lockstep(
