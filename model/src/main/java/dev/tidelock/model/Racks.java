@@ -46,12 +46,31 @@ public final class Racks {
     public static int[] turns(Connector connector) {
         Racks racks = new Racks(connector);
         if (connector.channels().stream().anyMatch(channel -> isRack(channel.primitive()))) {
-            racks.number();
+            racks.index();
+            racks.poolsByOutput.values().stream().sorted().forEach(racks::numberAfterItsAskers);
         }
         return racks.turns;
     }
 
-    private void number() {
+    /** One for each pool whose item can come back to it in the step that gives it. */
+    public static List<String> warnings(Connector connector) {
+        Racks racks = new Racks(connector);
+        if (connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Pool)) {
+            racks.index();
+        }
+        return racks.poolsByOutput.values().stream()
+                .sorted()
+                .filter(pool -> racks.feeders(racks.channels.get(pool).inputs().get(Primitive.Pool.ADD))
+                        .anyMatch(pool::equals))
+                .map(
+                        pool -> racks.channels.get(pool).origin()
+                                + ": what this pool gives can reach its add in the same step, while it still holds that id; put a fifo between them")
+                .distinct()
+                .toList();
+    }
+
+    /** It also numbers the bags. */
+    private void index() {
         for (int index = 0; index < channels.size(); index++) {
             Channel channel = channels.get(index);
             if (channel.primitive() instanceof Primitive.Pool) {
@@ -66,7 +85,6 @@ public final class Racks {
                                 .add(channel));
             }
         }
-        poolsByOutput.values().stream().sorted().forEach(this::numberAfterItsAskers);
     }
 
     private void numberAfterItsAskers(int pool) {
@@ -89,7 +107,12 @@ public final class Racks {
     /** The pools whose items can get to this one's {@code ask} within a step. */
     private IntStream askers(int pool) {
         Channel picker = requireNonNull(readers.get(channels.get(pool).outputs().getFirst()));
-        Set<Integer> reached = new HashSet<>(Set.of(picker.inputs().get(Primitive.Pool.ASK)));
+        return feeders(picker.inputs().get(Primitive.Pool.ASK));
+    }
+
+    /** The pools whose items can get to that node within a step. */
+    private IntStream feeders(int node) {
+        Set<Integer> reached = new HashSet<>(Set.of(node));
         Deque<Integer> open = new ArrayDeque<>(reached);
         while (!open.isEmpty()) {
             for (Channel writer : writers.getOrDefault(open.remove(), List.of())) {

@@ -179,7 +179,7 @@ final class DeadCommand {
         if (stayed > 0) {
             throw Failure.refused(
                     Output.count(stayed, "letter")
-                            + " stayed: a letter cannot go back if its buffer is full or gone, or if a change would not have carried it there");
+                            + " stayed: a letter cannot go back if its buffer is full or gone, or if a change would not have carried it there. A pool takes none back");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));
