@@ -1,6 +1,7 @@
 package dev.tidelock.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.sim.cluster.Seeds;
 import java.util.stream.LongStream;
@@ -9,6 +10,14 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 1);
     private static final long SEEDS = Long.getLong("sim.seeds", 5000);
+
+    /** Expected to fail, as the known issues say: when it stops throwing, always let that copy be late. */
+    @Test
+    void aGoodCopyThatReturnsLateStopsItsRolledBackGroup() {
+        assertThatThrownBy(() -> ScopedValue.where(Rollbacks.GOOD_COPY_MAY_BE_LATE, true)
+                        .call(() -> RaftSimulation.run(8476, false)))
+                .hasStackTraceContaining("NO_SILENT_LOSS");
+    }
 
     @Test
     void invariantsHoldUnderFaultsAndEveryRarePathRuns() {

@@ -21,6 +21,10 @@ import java.util.Optional;
  */
 final class Rollbacks {
     static final String ACKNOWLEDGES = "entries are acknowledged after a rollback";
+
+    /** Bound only to show the known issue of a good copy that returns after the others have chosen a leader. */
+    static final ScopedValue<Boolean> GOOD_COPY_MAY_BE_LATE = ScopedValue.newInstance();
+
     private static final int ROUNDS = 5;
     private static final long LASTING_NANOS = 3_000_000_000L;
 
@@ -93,6 +97,7 @@ final class Rollbacks {
         if (count > 1
                 && count == members.size() - 1
                 && members.size() > 3
+                && !GOOD_COPY_MAY_BE_LATE.isBound()
                 && !members.getLast().isUp()) {
             // Otherwise it would be the one that is spared, and no other has a sign of the loss.
             members.getLast().start();
