@@ -51,3 +51,18 @@ A history has no receipt of a save, so `verify` still holds a `lossy` to a take 
 
 [A patch](attempts/work-before-the-pause.patch) compares the definitions and tries the new parts out before the ports pause. It passes 40 cluster seeds, but has not been timed, so it is not applied.
 The pause would still hold two edits of the catalog with both layouts, and the install of each whole new part.
+
+## A wide connector's pause
+
+**Problem.** When one party joined 10,000, the ports waited for 2 s (`benchmarks/change`). Times are in ms, from single runs on a busy machine, for the first change and the second.
+
+| Change, added up | Pause | What it took out of the pause |
+|---|---|---|
+| None | 2,153; 2,342 | |
+| Compare the connectors, try the new one out, and read its definition once, all before the pause | 1,033; 829 | 790 for the comparison, 180 for the trial, 270 for four readings |
+| At level 3, a record leaves out the ports and buffers of a layout that its row had before | 949; 724 | Two records of 4 MB, each written and parsed |
+| Send the new parts ahead; ask only whether a part has drained; count only the ports when they close | 784; 598 | Three passes over the part's JSON, and two reports |
+
+What is left follows the width too: 90 to build the regions, 70 to judge 10,000 empty buffers, and four counts of them.
+
+Not built: installing the new parts before the pause, which needs a further state that every refusal and forced undeploy must undo; and patching only the regions that differ, which needs a second way to carry items over.

@@ -111,6 +111,7 @@ One cluster ran 17b76b68. Its hosts were quiet, and took a tenth of a core from 
 |---|--:|--:|--:|--:|---|--:|---|
 | Quaymark | 800,000 | 50 | 33 | 1,950 | 0.43, 0.60, 0.13, 0.81 | 4,570 | More work: the hottest `manifest` stayed 1 to 2 s behind. `clearance` had a p99 of 319, and `gate` 104 to 131. |
 | `keyed` | 1,000,000 | 60 | 35 | 144 | 0.52, 0.66, 0.10, 0.68 | Not kept | One `dispatch` partition fell 3 s behind for 15 s. `clearance` had a p99 of 172, and `manifest` 75. |
+| `keyed`, again | 1,000,000 | 600 | 34 | 108 | 0.50, 0.69, 0.10, 0.68 | Not kept | Several times a connector fell 1 to 3 s behind for 5 to 10 s. The worst client's p99 was 1,270. `clearance` had a p99 of 124, and `manifest` 87. |
 | `tenfold` | 400,000 | 40 | 64 | 10,748 | 0.52, 0.85, 0.19, 0.42 | 9,820 | The machines are full of packets, so a commit takes 26. The hottest `clearance` stayed 10 s behind, and the median load machine's typical p99 was 173. |
 
 A far put to `gate` now has a median of 49 to 53, and `clearance` sets the typical second's p99. Its 22 ms for the votes [cannot be saved as `gate`'s were](../docs/internals/ballots.md).
