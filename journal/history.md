@@ -28,6 +28,12 @@ A coordinator sees three kinds of put other than they were put. The votes bring 
 | What does an undeploy do? | It keeps the history. | Dropping it would be a silent loss, and refusing would make each undeploy need a trim. A new division into partitions is an undeploy too. |
 | Which puts wait at `--max-bytes`? | All but workers' results | If those waited, leases would run out and good jobs would fail. |
 
+## What it costs
+
+[The figures](../docs/performance.md#histories) gave 3.7 KB to disk for a put, against the 3.4 that was worked out. The record in the log grew by only 26 to 35 bytes a step.
+Under overload, a write took 11 to 14 ms, and the disk was discarding freed blocks all the time.
+[Writing chunks over the files of swept ones](attempts/chunks-over-swept-files.patch) would spare it that. The patch compiles, and has been neither tested nor measured.
+
 ## What checks it
 
 | Oracle | Judges |
