@@ -37,6 +37,7 @@ The first four were timed only together. Their shares are read from the timeline
 | An absent rival's partners are found only when a step needs them. | A root that lost a neighbour listed every step of each region. With a third of `tenfold` that was 154 of its loop's 1,000 ms in a profile. | Those 154 ms of processor time |
 
 The drill has since been given backlogs too, since a profile showed that the branches for large repeats were still missing.
+With all five, three more kills cost `hot` 252, 297 and 212, and `hot-cut` 307, 257 and 285. A pause cost `hot-cut` 614, 618 and 668. So **`hot` still misses 250** in three runs of six.
 
 ## What was dropped
 
@@ -44,10 +45,25 @@ The drill has since been given backlogs too, since a profile showed that the bra
 |---|---|---|
 | No speculation in the compiler (`PerMethodTrapLimit=0`) | `hot-cut`: 268, 293, 287 against 303, 344, 332 | It would change all compiled code for good, to gain 45 once. What that costs a put was not measured. |
 | Compiler threads at nice 10 | `hot-cut`: 281, 305, 293 against the same | On two busy cores the compiler would get a tenth of its share, which should lengthen a cold start under load. That was not measured. |
-| [Repeats go to the likeliest successor during the election](attempts/repeats-during-the-election.patch) | `hot` on four shared cores: 272, 320 against 307, 332 | The successor reads them only once it leads, so only the upload overlaps. Any gain was within the noise. |
-| [Repeats start slowly](attempts/repeats-start-slowly.patch), so that the oldest are answered first | 305, 340 against the same | The first answers came 15 to 30 ms sooner, and later puts waited longer than those had. |
+| [Repeats go to the likeliest successor during the election](attempts/repeats-during-the-election.patch) | `hot`: 199, 213, 223 against 252, 297, 212, side by side | **It won, and is not finished.** On four shared cores its gain had been lost in the noise. It has no tests, and the time for which a successor holds a repeat is missing from that one's timeout and age. |
+| [Repeats start slowly](attempts/repeats-start-slowly.patch), so that the oldest are answered first | `hot` on four shared cores: 305, 340 against 307, 332 | The first answers came 15 to 30 ms sooner, and later puts waited longer than those had. |
 
 **Wrong guesses.** That the time after the streams were open went into mending the tree: most was the one turn that compiled expressions. And that the failure detector's patience grows at peak: in the logs of two runs on 80 machines, silent leaders were given up after 401 to 484 ms.
+
+## A crowd
+
+`tenfold` at 120,000 on nine servers and 32 cores **misses its 500**. In three runs of a build that logged each stage, after only 18 s of warm-up, puts waited at least 1,273, 1,466 and 1,311. The runs ended too soon to show the whole recovery.
+The 836 of 0.5.0 came after 50 s of load, and the two were not run in turn.
+
+| Stage | Ends after |
+|---|--:|
+| The sockets close | 70 to 85 |
+| The election is won | 109 to 113 |
+| The term's first commit | 136 to 199 |
+| The engine is built, in 86 to 129 | 268 to 297 |
+| The streams are open, and the links up | 430 to 470 |
+
+The engine then took turns of 50 to 180 ms, one after the other, and the waits grew as fast as the clock for at least 0.7 s more. So the bottleneck is the new leader's one thread in its first second. No design was aimed at that.
 
 ## On 80 machines
 
