@@ -47,11 +47,6 @@ A history has no receipt of a save, so `verify` still holds a `lossy` to a take 
 | At those other ports, a stream's requests end with the stream. Their repeats say how long they have waited. | No server sees a redirected client die, so none could withdraw them. |
 | The new parts run once the streams that had a request, or were at a saving port, have each sent a request there, or after 1 s. | A younger request or a `lossy` would otherwise win the race with their reconnect. No saved request rests on that second. |
 
-## Work before the pause
-
-[A patch](attempts/work-before-the-pause.patch) compares the definitions and tries the new parts out before the ports pause. It passes 40 cluster seeds, but has not been timed, so it is not applied.
-The pause would still hold two edits of the catalog with both layouts, and the install of each whole new part.
-
 ## A wide connector's pause
 
 **Problem.** When one party joined 10,000, the ports waited for 2 s (`benchmarks/change`). Times are in ms, from single runs on a busy machine, for the first change and the second.

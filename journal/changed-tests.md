@@ -639,6 +639,6 @@ These were not listed:
 | `sim/seeds retries` | Its search has a fiftieth of the usual work, and leaves most histories undecided. |
 | `FormerNamesTest`, `BlankClientsTest` | They pin level 2's behaviour. The first was expected to fail, and now asserts a proven limit. |
 
-The review found one wait that promise 5 forbids. After a stream, a port stays pledged though no step is in doubt, and a put that its filter would drop then waits for the coordinator.
+The review found one wait that promise 5 forbids. After a stream, a port stays pledged though no step is in doubt, and a put that its filter would drop then waits for the coordinator. [A patch](attempts/no-ballots-behind-filters.patch) ends that by giving such fragments no ballots, which costs `gate` its gain. It is not applied.
 The window was under 40 ms at level 2, and is up to 200 ms with ballots. Casting none behind a filter restores the old window, but a far put to a gate like Quaymark's then takes 46 ms for 24, at a simulated round trip of 20.
 `BallotsTest.aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded` is expected to fail.
