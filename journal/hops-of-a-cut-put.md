@@ -94,3 +94,14 @@ The last two commits had [an attempt](attempts/fewer-snapshots-when-busy.patch) 
 Ballots for takes alone would make `clearance` as quick as `manifest`. They were not built, since a put that came after its reader's site was cut off would complete.
 
 One flat message for each neighbour was not built either. A frame already has all that two shards say in a turn, and generated messages are 3 to 4% of the servers' time under `gate` and `hot-cut`.
+
+## The collapse at 650,000 was the disk's
+
+Quaymark then ran for 20 s after 25 s of warm-up, three times in turn with the commit before all these changes.
+
+| Commit | p99, ms | Held | Servers' µs a put |
+|---|---|---|---|
+| 44745ba7 | 1,810; 20,578; 99 | None | 24.7 in the last |
+| 5530b951 | 83; 80; 82 | All | 22.4 to 23.7 |
+
+The old commit's first run lost 46 s to the host. In its second, a write took 39 ms while the disk discarded blocks, as in the collapse above. So only its third run compares.

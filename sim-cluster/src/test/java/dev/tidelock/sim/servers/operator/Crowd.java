@@ -103,9 +103,10 @@ final class Crowd extends Resident {
     }
 
     private static long count(Member member, String port, String counter) {
-        return member.directory().port(NAME, port) instanceof Route route
-                        && member.copy(route.shard()) instanceof Copy copy
-                        && copy.host() instanceof EngineHost host
+        Route route = member.directory().port(NAME, port);
+        Copy copy = route == null ? null : member.copy(route.shard());
+        EngineHost host = copy == null ? null : copy.host();
+        return host != null
                 ? Waiting.result(host.<Long>ask((engine, answer) ->
                         answer.complete(engine.admin().counters().getOrDefault(counter, 0L))))
                 : 0;
@@ -125,7 +126,9 @@ final class Crowd extends Resident {
 
         @Override
         void onOutcome(Call call, @Nullable String refusal) {
-            if (call.step() instanceof String step && call.value() instanceof Value item) {
+            String step = call.step();
+            Value item = call.value();
+            if (step != null && item != null) {
                 require(moved.put(step, item) == null, "two operations at " + port + " have one step: " + step);
             }
         }
