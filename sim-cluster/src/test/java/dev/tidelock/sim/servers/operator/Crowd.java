@@ -104,8 +104,7 @@ final class Crowd extends Resident {
 
     private static long count(Member member, String port, String counter) {
         Route route = member.directory().port(NAME, port);
-        Copy copy = route == null ? null : member.copy(route.shard());
-        EngineHost host = copy == null ? null : copy.host();
+        EngineHost host = route != null && member.copy(route.shard()) instanceof Copy copy ? copy.host() : null;
         return host != null
                 ? Waiting.result(host.<Long>ask((engine, answer) ->
                         answer.complete(engine.admin().counters().getOrDefault(counter, 0L))))
