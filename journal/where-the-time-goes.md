@@ -126,3 +126,8 @@ The faults hit Quaymark at 400,000. Each cell is the longest wait in one fault, 
 | The cut has healed, and it takes its shard back | 105 | 270 | 397 | 300 |
 
 The elections took 70 to 100 ms after a kill, and none came without a fault. In the misses the new leader then fell further behind for 2 to 4 s.
+
+## Twice the machines
+
+**Question.** With partitions, no connector is too hot for one machine. Does twice the cluster then bear twice the rate, or does something grow with the cluster: the peers of each machine, the balancer's work, or the chance that some machine is slow?
+This takes 160 two-core machines under `keyed` at 2,000,000.
