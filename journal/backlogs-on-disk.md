@@ -1,5 +1,7 @@
 # Backlogs on disk
 
+The manual has [today's rules](../docs/internals/backlogs.md). This page has the reasons.
+
 ## The problem
 
 Every item of a buffer was in every copy's heap. With one subscriber down and 5,000 events of 1 KB a second, puts stopped after 17 s and 83 MB. Each snapshot
@@ -122,19 +124,3 @@ in all, and that disk writes about 1.7 GB a second, which allows about 260,000.
 | 100 million items of 20 bytes in one | 874,000 | 19 to 24 MiB | 338 ms | 4.6 s | 376,000 |
 
 With 4 GB on the quiet machine, a failover took 78 ms and a full restart 3.1 s. Each chunk still costs a few hundred bytes of heap.
-
-## The rules as built
-
-A long buffer is a head in memory, chunks of about 1 to 4 MiB, and a tail in memory.
-
-| Rule | Reason |
-|---|---|
-| The leader writes a chunk, and then logs `Seal`. Each other copy writes the same file from its own memory. | The leader can read all that it lists, and no item crosses the network twice. |
-| Only a leader reads, on workers. No effect needs a chunk's content. | No loop, takeover or restart waits for a read. |
-| A head that is not loaded is no reason, and no take times out at it. | A slow disk must not pass for an empty buffer. |
-| A local take of a sealed item is logged as a chunk and an index. | Draining does not write the items again. The chunk stays until `done`. |
-| A client's outcomes are sealed when they are many and it stops saying `done`, or when its connector ends. | They leave the heap, and a reader that keeps up causes no writes. |
-| Nothing is sealed or read for a client whose answers are piling up. | Those answers hold their items in the heap. |
-| An item that is seen at two looks, a second apart, is stamped with a time. | Ages cost a put nothing. |
-
-A copy may refuse no record, so one whose heap is smaller than its log's writer's keeps the excess values in scratch files (`Spill`, and [shelves](shelves.md)). Only those are read on a loop.

@@ -1,5 +1,7 @@
 # Backups and restores
 
+The manual has [today's rules](../docs/internals/backups.md). This page has the reasons.
+
 ## The problem
 
 Up to 0.3.0, a backup was a copy of each server's folder. Copies from different moments do not fit together: a buffer's halves, a step's fragments and a
@@ -66,16 +68,3 @@ A backup still sends up to one chunk again for each backlog. Rebuilding it from 
 - If placement rules name a site that the new cluster lacks, add `--site OLD=NEW`. A backup that is too large for the heaps, or has a file damaged or missing, is refused before anything changes. To give up the newest backup, delete its file in `finished` as well as its manifest.
 - An interrupted restore serves nothing and allows no deploy, until it is run again or given up with `restore --abandon`.
 - Items, cells, dead letters, outcomes and `done` marks return, in place of any that undeployed connectors had left. Waiting requests and holds by `move --to` do not. Old sessions and generations get an error: writers resume and go on from `nextSeq`, and readers get again what they took after the backup.
-
-## The rules as built
-
-Every group's leader, the catalog's too, stops advancing its commit index until all have. Their states were then all current at one instant, as after a
-power cut, so rounds in doubt, split buffers, moves and changes need no code of their own. `cluster.admin.BackupCut` and `cluster.control.restore.Restores` lead the two directions.
-
-| Rule | Why |
-|---|---|
-| A hold ends by itself after 200 ms, and a leader commits once more before its capture counts. Otherwise the cut is repeated. | A lost release must not stop a shard, and a deposed leader's state may be old. |
-| A snapshot's records end at chosen item numbers, and each is a chunk, named by its SHA-256. | The middle of a backlog gives the same chunks in each backup. |
-| A capture pins the chunks of its backlog, which the command fetches by name. A restored shard says which it lacks. | They are files already, and a failover needs no code. |
-| A restore sends each shard's state through its log, empties all shards before it loads any, and lists the connectors last. | Failovers need no code, two attempts never meet, and no client sees half. |
-| Shards keep their ids. Their engines' terms, their step numbers and the catalog's version skip beyond the backup's. | Rounds, step ids and deployments are named by those. |

@@ -1,5 +1,7 @@
 # Balancing by measured load
 
+The manual has [today's rules](../docs/internals/balancing.md). This page has the reasons.
+
 ## Problem
 
 Placement counted ports and never moved anything. On 80 two-core machines at 240,000 puts a second, the mean server used 47% of a core and the
@@ -116,70 +118,3 @@ An added correction does not foresee that a large part costs more there, so the 
 Under `tenfold` on one machine, the busiest engine ran 92% of the time against a mean of 69, and nothing moved. An engine's time was shared among its parts by their steps, though a quiet or cut part costs ten times as much for each.
 And no part was worth 4% of its machine's work, which a move had to be. Time is now shared by messages and frames too, and the largest parts of a machine may always move.
 In simulation, a machine of equal small parts that loses half its speed ends at 1.36 times the best, where it stayed at 1.74.
-
-## The rules as built
-
-| Column | Meaning |
-|---|---|
-| `PUTS/S`, `TAKES/S`, `STEPS/S` | Over the last 2 s or so. Steps include those between buffers, and a step across a cut counts where it was decided. |
-| `BUFFERED`, `BYTES` | Items in buffers, apart from the connector's own tokens. An item in several buffers counts in each. |
-| `FULLEST` | How full the connector's fullest buffer is. |
-| `CPU` | What the server's process uses, in percent of one core. A server without copies is not asked. |
-| `LOAD` | What the balancer reckons the machine's work to take, in the same unit. |
-| `SPEED` | Under 100% if the machine gets less processor time than the others. |
-
-The catalog's leader logs each decision with its reason, in a line that starts `Balancer moves`.
-
-It moves *parts*. A part is all that one shard runs of one connector. A move pauses only that connector, and keeps its items and outcomes.
-
-| When | It |
-|---|---|
-| For 3 s, a machine has had 50% more than its share, or 20% more and four fifths of what it can take | Relieves it. If that takes several moves, it spends 16 s on bringing every machine within about 7% of its share. A follower's work counts too. |
-| A machine's servers use more processor time than their traffic explains, compared with other machines' | Gives it that much less. |
-| Another copy's machine has room for a whole shard | Has that copy lead, which moves no data. The lead returns when its home has room. |
-| One connector needs a machine to itself | Leaves it there, and moves the others away: from its leader's machine, and from its followers'. |
-| A machine loses 40% of its processor time, or 5% more than others to its hypervisor | Gives it a smaller share. It earns that back over about a minute once it is well. |
-| A server is added | Fills its shard like any other with room. |
-| A server is drained or removed | Empties its shard of busy parts, so that the machines that took its copies have fewer shards to run. |
-| Two thirds of a part's gRPC clients are at another site | Moves it there if a machine has room within 30 s, and at most once in 10 minutes. |
-| A cut region's fragment must move | Prefers a machine that already talks to the other fragments' machines. |
-
-A machine's share follows its cores: half of them, and at most two for each server with copies. A server of a local cluster has at most its part
-of the real machine's. Relief never begins for a machine that uses under 45% of its share. Nor does it for one with less than 60% of what the largest part takes.
-
-A part that has moved rests for 8 s, and twice as long each time that it moves again soon, up to 10 minutes. At most 24 changes run at once.
-
-### What it leaves alone
-
-- [Placement rules](../docs/language.md) hold: a part stays at its site, and spread parts stay on different machines. A part
-  with several neighbours also stays at its site, which was chosen to be quick to reach.
-- A connector that you moved with `move --to` stays, and so does its leader, until `move --release`.
-- `tidelock balancer off` stops all moves and returns lent leads, until `tidelock balancer on`. The choice outlasts restarts.
-
-### Limits
-
-- It moves leads and parts, but never a follower's copy by itself.
-- It never splits a part, so one part's load must fit one machine.
-- It evens out machines, not the servers of one machine, and it weighs processor time, not memory or disk.
-- It tells slow machines by the time that their servers wait for a core, lose to a hypervisor or stand still. The first two need Linux. A
-  slowness that most machines share is not noticed, and a slower processor counts for at most a third more load.
-- It finds a client's site by matching its TCP round trip with those between the sites. That needs Linux, sites 3 ms or more apart, and no proxy between.
-
-## Inside the balancer
-
-Each second the catalog's leader asks the servers with copies what their parts do, and how much processor time they are denied (`cluster.load`).
-`cluster.balance` has no thread or clock. It smooths the answers into a `LoadSnapshot`, of which `Planner` is a pure function.
-
-| Rule | Why |
-|---|---|
-| A part's cost is worked out from its traffic. Only engine time far beyond that is added. | It must be the same wherever the part runs, or each move would change the picture. |
-| A change must lower the sum of each machine's work over its capacity, to the fourth power. | One number covers leaders, followers, connections and slow machines, and it cannot fall for ever. |
-| Changes are ranked by relief for their size. | A move pauses what it moves, so cold parts leave a hot one. |
-| It takes more unevenness to begin than to go on. | Noise at a threshold causes no moves. |
-| A lent lead is in the shard's row of the catalog. | Copies hand over to it after any failover, with no word from the balancer. |
-
-`cluster.slow` finds [slow servers](../docs/operations.md#slow-servers). Peers echo a probe with each heartbeat, and exchange what they measure four times a second. Each server's `Judge`
-decides on that server alone, and its peers only repeat the verdict. So they need no agreement, and a slow leader of the catalog is no special case.
-
-A stream whose client [cannot reach the leader](../docs/clients.md#failover-and-networks) passes through a `Tunnel` on the peer connection. The leader serves it as a gRPC call, and learns from the
-tunnel's end whether the client closed or the way broke. The relaying server repeats nothing: after a failover it redirects its client.

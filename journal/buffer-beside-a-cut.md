@@ -1,5 +1,7 @@
 # A buffer that negotiated steps fill
 
+The manual has [today's rules](../docs/internals/rounds.md#at-a-buffer). This page has the reasons.
+
 ## The problem
 
 `handoff-cut` held 20,000 puts a second, and the aim was 50,000. Its 1,024 places were [split](speed.md) between two sites, and each went
@@ -31,12 +33,3 @@ The hub now runs wherever the buffer's reader is pinned, and has one more voter.
 the p99 is 40 ms where it was 35. The planner does not know the round trips, and the near site had been luck.
 
 A buffer whose two ends are both pinned apart is still split, and still passes about 23,000 items a second in 1,024 places over this link.
-
-## The rules as built
-
-A coordinator plans on the places that a buffer's reader freed within a vote's time and 25 ms as if as many more were free, and binds them when it
-decides. If they do not come within two round trips, or three if some have, it commits the steps that fit. A tentative step's item is not visible to later steps at a buffer's other end, so a `fifo1` that is filled and emptied
-across a cut allows one step a round.
-
-While rounds rely on a buffer's being empty or full, its other end is blocked. A step that needs that end waits for them while their coordinator is in reach,
-and no further round may rely on the buffer meanwhile. If two regions could so wait for each other, the share of the one with the higher number is refused. The buffer then waits two round trips for its next try.

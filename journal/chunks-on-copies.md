@@ -1,5 +1,7 @@
 # Chunks on copies
 
+The manual has [today's rules](../docs/internals/backlogs.md#on-the-copies). This page has the reasons.
+
 ## The problem
 
 [Backlogs](backlogs-on-disk.md) put most of a shard's state into files that snapshots only list. A copy can now have the whole log and the latest snapshot,
@@ -45,16 +47,3 @@ The command is `faults/saved/backlog_outlives_kills.py --megabytes 10000`, the f
 
 The machine's other load moves a restart more than the backlog does. In a quieter minute it took 3.5 s with none, and 3.3 to 4.3 s with 0.5 to 1.2 GB.
 The page cache was warm. A restart reads no chunk, but up to 300 MiB of log.
-
-## The rules as built
-
-A copy keeps the chunks of its [backlogs](backlogs-on-disk.md#the-rules-as-built) in `data/chunks`. Snapshots only list them, so a failover or a restart reads none.
-
-| Rule | What follows |
-|---|---|
-| Each copy writes a sealed chunk from its own memory, and saves its chunks before each snapshot. | Until then the log has the items. A follower with eight large or 64 small chunks unwritten applies no more records. |
-| `ChunkRepair` fetches what a copy lists and lacks, from any copy of any shard. | One path serves catch-up, damage and moves. The files are its only record of progress. |
-| A fetched snapshot stays a draft until its chunks are saved. | A copy that acknowledges a record has all the items up to it. |
-| A copy that lacks chunks through damage or a move votes, and may lead, but counts as behind. | A leader fetches what it needs on demand. |
-| After a snapshot, a copy deletes the chunks that neither it nor the live state lists, and that nothing pins. | `Compaction` takes a snapshot early when that frees space. A restarted copy deletes nothing until it has replayed its log. |
-| `BacklogLimiter` lets a buffer keep 16 times the room that is left on its shard's fullest disk. | The largest backlog stops first, and no shard need know of another's. |

@@ -108,7 +108,7 @@ After a 4xx `{"error"}`, this request has not fired and has not used up its `seq
 | `next_leader` | That server may soon lead: a handover is being prepared, or this one has lost touch with the other copies. Connecting to it now shortens the wait; ignoring it is safe. |
 | `lost_leader` | In `open`, the leader that has gone silent or away. A server that knows of no other holds the stream until it does, for up to a second. Ask both other copies at once, and the winner opens without a further round trip. |
 | `unreachable_leader` | In `open`, a leader that a redirect named and that you cannot reach, or `*` for any. The server then relays the stream there, and `opened` says `relayed`. So it does unasked if you reached it by the leader's own address. A relayed stream gets no feed. |
-| `request_gap_ms` | How long a client with puts outstanding does best to [gather](client-batching.md#the-rules-as-built) new ones. Ignoring it is safe. |
+| `request_gap_ms` | How long a client with puts outstanding does best to [gather](../docs/internals/libraries.md#batching) new ones. Ignoring it is safe. |
 | `done_saved` | It rides on the next response. Send `ping` with or after a `done` to get one for it alone. |
 | Back-pressure | The server stops reading a stream while its shard is behind or its responses go unread. Keep reading while you write. It also stops while it has [no room](../docs/limits.md#memory) for puts, but soon reads on for a `cancel` or `done`. Puts that it skips are rejected as `TOO_MANY` when they can be sent again. |
 | Stalled streams | When a server's [buffers](../docs/limits.md#memory) are full, it resets streams that are held back, unread or in the middle of a request. The status is `CANCELLED`; go on as after any broken stream. |
@@ -129,7 +129,7 @@ After a 4xx `{"error"}`, this request has not fired and has not used up its `seq
 ### Feeds
 
 A reader that sets `accepts_feeds` in `open` may be asked to get its items from a follower, which
-[relieves the leader](follower-delivery.md#feeds). A client that does not set it gets every answer from the leader.
+[relieves the leader](../docs/internals/feeds.md). A client that does not set it gets every answer from the leader.
 
 1. On a response with `feed`, close any earlier feed. If it names a `server`, open a second stream there, with the same `port` and
    `client` and that `feed` in `open`. Send nothing more on it.

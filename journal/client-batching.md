@@ -1,5 +1,7 @@
 # How the client batches
 
+The manual has [today's rules](../docs/internals/libraries.md#batching). This page has the reasons.
+
 **Problem.** A message costs far more than the operations in it. Against a server that only echoes, and answers each message of
 puts with five of its own, the load generator (42ea8f6; 240 handoff connectors, 1,200 connections) used:
 
@@ -74,9 +76,3 @@ A second look, at 3e7cf06, undid one suspect at a time on four seeds. It found n
 | With readers' earlier stock of takes | 3,227 | 165 | 37 | 57 |
 | Promoting after 15 collections | 66 | 1,597 | 44 | 49 |
 | Seldom counting gRPC's buffers | 174 | 72 | 50 | 479 |
-
-## The rules as built
-
-A caller that waits for each answer is never delayed. Otherwise a session gathers operations for up to 2 ms as its rate rises
-to 1,000 a second. A writer gathers for longer if its server advises it, but for no more than half of its recent wait or about 32 puts.
-The advice is the time of a commit, up to 10 ms, and rises to 15 ms as the server runs short of processor time.

@@ -1,5 +1,7 @@
 # How the client leaves a silent server
 
+The manual has [today's rules](../docs/internals/libraries.md#failover). This page has the reasons.
+
 **Problem.** A killed server resets its sockets, but a paused or cut-off one says nothing, and TCP takes minutes to notice. No
 put should wait over a second. Yet a busy server, or a garbage collection in the client, looks the same for a while, and moving
 is costly: the session's waiting operations are withdrawn, and up to 32 MiB of puts are sent again.
@@ -99,18 +101,3 @@ survivors need room for them: with 6,000 clients and three servers on four cores
 
 With release 0.1.0, `benchmarks/soak` ran Quaymark at 2,000 puts a second on three servers for 30 minutes. From the tenth minute on, each server's heap after a
 collection stayed between 46 and 68 MiB, and its disk use at no more than 595 MiB.
-
-## The rules as built
-
-| The server | The client |
-|---|---|
-| answers 100 operations a second or more | keeps idle connections to the port's two other copies |
-| redirects, or closes the socket | asks both other copies, which answer as soon as one leads. Those that fail are asked again every 75 to 600 ms, and after 2 s every 250 ms to 1 s. |
-| announces a handover | connects to the next leader, and goes there first when redirected |
-| is quiet for 200 ms while answers are due | pings it |
-| is quiet for 400 ms | asks the other copies as above, keeps the old stream, and moves only when another server opens as leader |
-| does not greet a new stream on an old connection within 1 s | dials afresh |
-| sends nothing on the whole connection for 10 s | drops the socket and dials afresh |
-
-None of this withdraws a [saved request](../docs/promises.md#waiting). `cancel()` and `close()` do, and so does the death of the process while it is
-connected to a live server. If it dies during a failover, its request waits until its timeout or lease ends, or its name is opened again.

@@ -183,7 +183,7 @@ An interrupt that comes after a take has returned is the program's to handle: th
 An asyncio connection belongs to one event loop, and the program may go on after that loop has ended. If the program itself uses `grpc.aio`,
 both work, but gRPC logs a `BlockingIOError` for many messages. Connect after a `fork`, never before it.
 
-While answers are due, operations are gathered for up to 2 ms, and puts for longer on the server's [advice](client-batching.md#the-rules-as-built). A caller that waits for each answer is not delayed.
+While answers are due, operations are gathered for up to 2 ms, and puts for longer on the server's [advice](../docs/internals/libraries.md#batching). A caller that waits for each answer is not delayed.
 
 ## TypeScript in detail
 

@@ -1,5 +1,7 @@
 # Data of earlier releases is converted once
 
+The manual has [today's rules](../docs/internals/upgrades.md#data-of-earlier-releases). This page has the reasons.
+
 ## The problem
 
 Releases 0.1.0 and 0.2.0 recorded less than later code needs. Release 0.3.0 made up for that at each use: three sets of rules in `Inheritance`, a flag through
@@ -52,12 +54,3 @@ was moved long ago and has run since. The broken seal is saved before the view i
 |---|---|
 | Copies that forked before the upgrade to 0.4.0 are not always told apart, if they were rolled back block by block or copied without their files' times. Upgrade from folders that last ran together. | Their logs have no marks, and [checksums show only some forks](bugs/unmarked-fork-stops-shard.md). |
 | In a connector that 0.1.0 or 0.2.0 deployed and 0.4.0 converted, an item from a port that is gone can pass for an initial token, which a plain `undeploy` drops. It must have the bytes of a token that has left, or 0.3.0 must have changed the connector or refused to. | Those releases did not record where an item came from, and 0.3.0 recorded a guess. |
-
-## The rules as built
-
-Logs and snapshots are read in every released format. What an earlier release did not record, `cluster.upgrade` fills in once for each connector, at the
-catalog's leader: where closed ports keep their outcomes, which ports save requests, and which buffers may hold items from a port that is gone. It also finishes
-a change that such a release left half installed. Each step gives orders that can be repeated, and ends in one record, so a crash only repeats it.
-
-Meanwhile the connector runs, but for a pause in which its tokens are counted. Admin calls about it wait, and ports that it lacks answer 503.
-If the installed parts of a change do not show what they were given, the change stops, and the log and each admin call name the ways on.

@@ -1,5 +1,7 @@
 # Credentials
 
+The manual has [today's rules](../docs/internals/credentials.md). This page has the reasons.
+
 ## Problem
 
 Off loopback, servers must authenticate each other, and a client must be held to its own ports and client names.
@@ -38,54 +40,6 @@ and not 401, because the clients wait through 503: a typing error then costs a p
 
 A given address that would expose the token is an error, since the user most likely forgot `TIDELOCK_CA`. A learnt one is dialled without the
 token, since a loopback cluster may advertise its machine's name and needs none. Names are not resolved for the check: the answer could differ at the dial.
-
-## The rules as built
-
-Keys are ECDSA P-256, and certificates last ten years. With credentials, all three of a server's ports use TLS. Servers
-show each other their certificates, and accept only those of their own cluster's authority.
-
-| Grant | Allows |
-|---|---|
-| `--client PATTERN` | Using those client names, and so reading, acknowledging or erasing their outcomes. Every put and take needs one. |
-| `--put PATTERN`, `--take PATTERN` | That operation on matching `CONNECTOR/PORT`s, and `why` for them. |
-| `--admin 'CONNECTOR/*'` | `deploy`, `undeploy`, `move`, `inspect`, `describe`, `trace` and `why` for matching connectors. `status` and `top` show those, and the servers. |
-| `--admin '*'` | The same for every connector, and `backup`, `restore`, `balancer`, `demote`, `drain`, `remove`, `recover`, `adopt` and `upgrade`. |
-| Any token | `/metrics`, whose labels name connectors, and buffers with a backlog. |
-| No token | `/healthz`, `/readyz` and the console's own files. |
-
-- Give different services client patterns that do not overlap. The cluster keeps no list of tokens, so it cannot notice if they do.
-- A session with no name of its own gets a random one: `cli-…` from the command line, `tmp-…` from the libraries.
-  Its token must own that pattern.
-- Without TLS, the clients and the command line send a token only to `localhost` or a loopback address, and through no proxy. Being given
-  any other address is an error, and one that a server redirects to is dialled without the token. The console sends none from such a page.
-- An admin of a connector can read the items that pass through it.
-- A request outside a token's grants gets 403 whether or not the port exists.
-- The console asks for a token with an admin right, keeps it in that tab, and sets no cookie. The browser must trust `ca.pem`.
-
-A token is a JSON Web Token signed with `ca.key` (ES256). Each server checks it alone, so tokens work while the catalog
-is down. It expires after `--lifetime`, a year by default, by the server's clock.
-
-Before [the catalog kept revocations](#revocations-in-the-catalog), the only way to revoke one sooner was this, which still works. Add its id to `revoked.txt` in **every** server's credentials folder, one id a line. The id is in
-the output of `credentials token --json`, and is the token's `jti` claim. Servers follow the file within a second, with no restart.
-
-Blank lines and lines that start with `#` are allowed. Any other line without an id is an error, and so is a file that cannot be read. A server
-does not start with such a file. A running one logs the line's number and answers every token with 503 until the file is mended. Open
-sessions wait meanwhile, its `/readyz` says 503, and `status` names it and the line. So change one server's file first, wait a second, and run `status --check`.
-
-An open stream ends at its next request after its token expires or is revoked. Operations that are already waiting may
-still complete until then. A client that has a supplier of tokens then opens a new stream, and repeats what was unanswered. Its session
-ends only if the supplier gives no good token for 5 s.
-
-A server without credentials answers 403 to an HTTP request if:
-
-- its `Host` is not `localhost`, a loopback address or the server's own advertised host. This defeats DNS rebinding.
-- it has an `Origin` other than the server's own. Browsers add one to every `POST`, and only a `POST` changes anything.
-- it is a `POST` with an `Origin` and without `Content-Type: application/json`.
-
-`curl` and other programs send no `Origin`, and need no content type. The console loads nothing from elsewhere, cannot
-be framed, and runs under a content security policy that forbids inline script and turning strings into HTML.
-
-No network input reaches Java deserialization. Requests are Protocol Buffers or JSON read into fixed types.
 
 ## When an installation does not start
 

@@ -1,6 +1,6 @@
 # A rival that is cut off
 
-**Problem.** Items flow from a writer at B to a reader at C, and a reader at A competes for them. While it does, A [holds](loans.md#the-rules-as-built) the writer's port and decides all its steps, also those from B to C.
+**Problem.** Items flow from a writer at B to a reader at C, and a reader at A competes for them. While it does, A [holds](../docs/internals/loans.md) the writer's port and decides all its steps, also those from B to C.
 If A is then cut off and cannot fail over, that writer and that reader wait until it is back. Other clients of both ports go on. `DoubtTest.aShardThatKeepsHavingStepsDecidesNoOthers` shows it, and is expected to fail. It [no longer happens](#what-was-tried) in most regions with `durability: site`.
 
 ## What safety forces

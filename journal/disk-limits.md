@@ -1,5 +1,7 @@
 # The disk's limits
 
+The manual has [today's rules](../docs/internals/backlogs.md#the-disks-limits). This page has the reasons.
+
 ## The problem
 
 A `fifo` may now outgrow any disk, and a full disk stops its copies, and with them the takes that would free it. Logs also never shrank:
@@ -35,14 +37,3 @@ and a change may wait for them, such as the one that raises the limit.
 
 Kept outcomes are not held back by the disk, since that would stop takes. Their own limit is 256 MiB for a connector on a shard, so the readers of
 several connectors that never say `done` can use up the reserve.
-
-## The limits as built
-
-| Limit | Who waits | What to do |
-|---|---|---|
-| `deploy --max-bytes 50GiB` | Writers of the connector's long buffers, once all its buffers together hold that much. Dead letters count, and kept outcomes do not. Items on their way may add a few MiB. | Take items, or deploy it with more. |
-| A disk is nearly full | Writers of any buffer whose files take over 16 times the room that is left, so the largest first. The room is the free space on the shard's fullest disk, less a reserve of 128 MiB and 64 MiB for each copy. Backlogs of under 40 MiB may use half the reserve, and buffers that fit in memory never wait. | Take items, `purge` the buffer, or free space. |
-
-A client's kept outcomes may take as much of a nearly full disk as a buffer. It then waits until it says `done`.
-
-Space returns within a minute of `done`. A busy copy's log takes up to about 300 MiB, and a quiet one's 32 MiB. Logs are also kept short when space is.

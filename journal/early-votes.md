@@ -1,5 +1,7 @@
 # Voting before the share is saved
 
+The manual has [today's rules](../docs/internals/rounds.md#early-votes). This page has the reasons.
+
 ## The problem
 
 A round waited for two commits in a row: the voter's, then the decider's. At the far site the voter's takes 11 ms or more. `funnel`
@@ -58,17 +60,3 @@ a time, and an old follower would have refused every record. Since f234223 each 
 upgraded from 202b31a in turn under `handoff-cut` at 500 a second: no vote was early until the last was back, the longest wait was 313 ms, and
 there was no violation. That was done by hand. `RollingUpgradeTest` repeats it with today's code compiled to read only version 1, so it covers
 the gate and the records, but not the old release's frames or catalog rows.
-
-## The rules as built
-
-A port at which a step is under way is *pledged* to its coordinator's term, in the log. A share that uses only pledged ports is voted for
-at once, and the coordinator saves a copy of it with the commit. Such a round waits for one commit, not two. Shares with a buffer, a cell,
-a reason or a lossy sink always wait for their log.
-
-| Rule | Why |
-|---|---|
-| A vote is early only if the pledge, and the port's own last change, are saved. | The copy must fit what the log has. |
-| A new leader that finds a pledge *recovers* the copies. Until then the port fires, refuses and resumes nothing. | Its predecessor may have answered steps that the log lacks. |
-| Once it has returned them, the coordinator counts no early vote of an earlier leader. | A deposed leader may still be voting. |
-| A pledge ends in the record that resolves the port's last round, unless a put waits. | After a failover, a port needs a coordinator only for a step that is under way. |
-| A put renews the pledge to the coordinator that took the one before, for 25 to 50 ms. If no round comes, later puts do not. | The pledge is saved while the offer travels, so a slow writer's vote is early too. |

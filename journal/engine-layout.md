@@ -1,5 +1,7 @@
 # The engine's packages
 
+The manual has [today's rules](../docs/internals/engine.md). This page has the reasons.
+
 ## The problem
 
 A model's review of 080e06c found 63 classes in one package, 36 of them in one reference cycle. `Region` and `Context` were service
@@ -55,49 +57,13 @@ A connector's text becomes regions, regions are placed on shards, and each shard
 | end | Where a region meets state: a port, one end of a buffer, or a memory cell. All else is stateless. |
 | shard | A Raft group of three copies with one engine. There is one for each server, apart from a crowded machine's reserve. |
 | fragment | What one shard runs of one region. Placement rules can cut a region into several. |
-| part | All that one shard runs of one connector. It is what [moves](live-moves.md#moving-a-part). |
+| part | All that one shard runs of one connector. It is what [moves](../docs/internals/moves.md). |
 | lane | A numbered queue at an end: one client's operations, or a buffer's items or places. |
 | turn | One call of a shard's engine: it reads its inputs, fires steps, and returns frames and a record. |
 | round | One attempt to commit steps across fragments, by two-phase commit. |
 | coordinator, participant | The fragment that plans and decides a round, and each other fragment that it involves. |
-| run | Consecutive steps that pass one source's items to the same sinks, and are [handled as one](runs-of-steps.md#the-rules-as-built). |
+| run | Consecutive steps that pass one source's items to the same sinks, and are [handled as one](../docs/internals/runs.md). |
 | prepare, share | The message that opens a round, and one participant's part of it. |
 | hold | What one step or run of an undecided round has taken of one end. |
 | chunk | An immutable file of items or kept outcomes, named by its SHA-256. |
 | stock | What a port, buffer or cell contains, which passes to the next deployment. |
-
-## Inside the engine
-
-The top package, `dev.tidelock.engine`, is the API. Below it, imports point down this table, and `LayersTest` checks them.
-
-| Package | Job |
-|---|---|
-| `shard` | Assembles the rest into an engine and a committed state. |
-| `move` | Hands a running part to another shard. |
-| `history` | [Records a part's steps](history.md), and searches them. |
-| `deploy` | Counts, packs and receives stocks. |
-| `negotiate` | [Phase 1](../docs/architecture.md#a-step-across-a-cut): the tree, offers, loans and planning. Only progress rests on it. |
-| `sleep` | [Keeps items that cannot flow out of searches](../docs/internals/pools.md#sleep). |
-| `commit` | Phase 2: coordinator, participant and relay. It knows of phase 1 only the three methods of `Topology`, and trusts none. |
-| `fold` | [Ends that stand for many ports](folds.md#the-rules-as-built). |
-| `keyed` | [Delays, joins and jobs](keyed-buffers.md#the-rules-as-built). |
-| `port`, `buffer` | The ends that serve clients, and those that store items. They know neither phase. |
-| `end` | Regions, ends, lanes and holds. |
-| `part` | What one deployment's ends share, where its other parts are, and the memory budget. |
-| `turn` | The time, the queues of work and the open record. |
-| `link` | Ordered sessions with neighbouring shards. |
-| `store` | Durable state, its effects and their encoding. |
-
-## A local step
-
-1. Requests wait in the leader's memory, and clients repeat them after a failover. Where a step could rely on their absence they are
-   also [saved](../docs/promises.md#waiting), with their withdrawals, and a new leader restores them before it fires.
-2. The region's automaton colours outwards from the longest-waiting source until it has a step. No product is built.
-3. The step's effects apply to the leader's own copy of the state at once, and join the turn's log record. Each value is
-   written once, however many ends get it.
-4. Answers leave when that record has committed in the leader's term, even if it is empty.
-
-Followers apply effects and never search, so a later release cannot change history. They let up to 512 KiB of committed records gather
-first, unless something reads their state, and so does the leader's committed copy. A leader that loses its term drops
-its copy. Snapshots and redeploys use the same list of effects as the log. After a deploy, each follower takes one turn on a scratch
-copy, so that a failover finds the expressions compiled.

@@ -1,5 +1,7 @@
 # Folds
 
+The manual has [today's rules](../docs/internals/folds.md). This page has the reasons.
+
 **Problem.** A hub mirrors every port and rule below it. With groups ten times as large it keeps five to eight times as much, a step of `spray` allocates five times as much there,
 and a port behind a filter is lent and returned for each item that passes.
 
@@ -154,33 +156,3 @@ It now empties those in each tick for both sizes. That makes the small groups' t
 4. A put's verdict waits for its expressions, and for those of the puts ahead of it in its fold.
 5. No seed was seen to make a fold a reason, and `spec/loans.pml` lacks pools. No test catches two bugs that were planted by hand: no `followsLastHolder` at a fold alone, and no look at a pool in `Sight`.
 6. The Python and TypeScript clients were not tried under such overload.
-
-## The rules as built
-
-A fragment with one neighbour, or one that [relays only](#trees-that-span-fragments), offers each tree of ports behind a cut wire as one end. Those above it take that for a port.
-A tree stays open if it has a buffer, a port that saves requests, or any channel but these.
-
-| Tree | Is offered as |
-|---|---|
-| Put ports, mergers, filters and transformers | One port with all their clients. The expressions run at home, and only their results are offered. |
-| Take ports behind routers | One port with all their clients. |
-| Take ports behind a replicator | One lane of places. The home chooses the takes. |
-
-| Rule | Why |
-|---|---|
-| A share holds the fold and the real requests, and only those are logged. An early vote lists them, unless there are over eight for each need. | Recovery knows nothing of folds, and the coordinator's work does not grow with them. |
-| A dropped put fires at home. If it is behind a put that waits, the share that uses the client's next put takes it along. | A client's puts settle in order, and stay in a pipeline. |
-| A put on which a transformer fails is offered as a mark, unless a filter follows. | It is refused only if the rest of its step could fire. |
-| Transformers run up to 4 MiB ahead of each client's steps. Their results count as waiting requests. | A small put can have a large result. |
-| When a take behind a replicator times out, all the places are offered as closing, with the number that would be left. The holder keeps those through its verdict. | It cannot tell which place is whose, and a poller must not hide the patient takes. |
-
-At any other source, an item that its fragment's filters drop on every way is offered as its fingerprint alone. If another fragment decides that step, `trace` shows `"<dropped by a filter>"`.
-
-**A fragment still knows more than its neighbours' wires** in these cases:
-
-| It knows | When |
-|---|---|
-| One end for each fold, and the route to it | The fold is anywhere below it. Folds of several fragments are not joined. |
-| Each waiting client of a fold, with its items | Behind mergers and routers, since it serves them by age. Idle clients and ports cost it nothing. |
-| Every rule and end of a tree | The tree stays open, its ways part and rejoin, or its fragment has two neighbours or more and some step across a cut leaves out the root. Their expressions then run at the fragment that decides. |
-| An item that will be dropped | The filter is on another shard than the item, or behind a `lossy`, a rule or a priority merger. Outside a fold, also if the ways rejoin or the filter outlasts a turn. |

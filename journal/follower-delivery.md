@@ -1,5 +1,7 @@
 # Followers feed a hot connector's readers
 
+The manual has [today's rules](../docs/internals/feeds.md). This page has the reasons.
+
 ## The problem
 
 On 80 two-core machines the mean one was half idle while the hottest connector's failed. At 300,000 to 600,000 puts a second, Quaymark's
@@ -70,24 +72,7 @@ With 3.5 times the items' bytes and pauses of 0.3 s, neither version fell behind
 
 ## What a reader sees
 
-A reader that takes 3 MiB a second or more [gets its items from a follower](#feeds), on a second connection that the client
+A reader that takes 3 MiB a second or more [gets its items from a follower](../docs/internals/feeds.md), on a second connection that the client
 opens by itself. They arrive 15 to 30 ms later. If the follower fails or lags, the leader sends them after about 200 ms. A reader
 with few takes outstanding, or one that keeps its outcomes, is always answered by the leader. List a server at your own site first:
 the follower there is then preferred.
-
-## Feeds
-
-A leader sends each item to two followers and to every reader, which makes a hot connector's machine the limit. Followers hold each
-committed take anyway, so a heavy reader gets its items from one, on a second stream called a *feed*. The leader still takes the
-requests and chooses every step. `server/relief` has both ends.
-
-| Rule | Why |
-|---|---|
-| A feed begins at 3 MiB a second and ends below half of that. The reader must keep 100 ms of takes, and at least 16, outstanding. | A second connection costs wake-ups, and its delay would slow a reader that waits for each answer. |
-| The leader withholds an answer until the reader confirms it, and sends it after 175 ms otherwise. | No fault of a follower needs detecting, and none can lose an item. |
-| Both send until the feed is seen to keep up. After 1.5 s of that, or three lapses, the leader tries the other follower, with pauses that grow to 16 s. | A slow follower delays only a few items. |
-| While the leader's own records queue, and then while the feed catches up, any progress counts as keeping up. 175 ms without any is still a lapse. | Sending items twice would make the followers later still. |
-| Withheld answers go out ahead of a refusal or an error. | Those keep their order. |
-| A follower reads only applied records, from the leader's position on, and only the ledger that it first found. | A reused name never gets another's items. |
-| The leader picks the follower that it has given the fewest bytes, or the one at the reader's site if they are about level. A follower declines if it would then send more than the leader. | Servers that are equally busy gain nothing by swapping readers. |
-| After 20 ms without an answer, the leader logs an empty record. | Followers would otherwise learn of the last commit with the next heartbeat. |

@@ -1,5 +1,7 @@
 # Buffers with keys and time
 
+The manual has [today's rules](../docs/internals/keyed-buffers.md). This page has the reasons.
+
 Two approvals in any order, a deadline, and a job for a worker that may crash could not be written in Treo. A table made of cells
 fell to 45 puts a second. `delay`, `join` and `jobs` are the answer; [the language](../docs/language.md) has their meanings.
 
@@ -146,19 +148,3 @@ Each parts regions and is as durable as a `fifo`. It is named after its first in
 | Jobs that `work` looks past because their keys are busy | 32,768 before level 3, and then any number |
 | A job's errors | 1,000, or 1 MiB. Past that, the latest replaces the one before. |
 | Open groups, and jobs that have been offered or looked past | A fourteenth of the heap, at about 250 bytes a group and 450 a job: a million groups on 4 GiB. Their items go to disk. A job with a key counts until it has been taken. Past that, no group is opened and no job begun. |
-
-## The rules as built
-
-A `delay`, `join` or `jobs` is a plain queue at each end, around a private table, all on one shard. Steps use only the queues. On the leader, a `Kind` moves items
-between them and the table, and followers apply generic rows. A new kind is one file in `engine/keyed`, and a model in `verify/meaning`.
-
-| Rule | Why |
-|---|---|
-| Each table has a clock, which goes on from its last logged time at the leader's monotonic pace. It is logged with each change, and every 250 ms while anything waits. | Nothing is early, whatever clocks and failovers do. |
-| A check before each input evaluates the key within the step. | A put that fails is refused, and never acknowledged. |
-| While a kind has work pending, its ends are no reasons. While a round relies on an end, the kind rests, and the ends that could change it are blocked. | A `lossy` or a priority sees the buffer as if its work took no time. |
-| The search asks a join's input whether it takes this very item. The join's fragment is its region's root. | A full join still takes partners, and only its own shard can tell one. |
-| Delayed items and waiting jobs stay in their inlets. A delay keeps one mark for each 5 ms of arrivals, in a queue of its own. | They go to disk like any backlog. |
-| Past 64 MiB, or when memory is short, the oldest rows' items move to the private queue (`RowPager`). They are read back singly, against checksums that the first read of their chunk leaves. | Groups close in any order. |
-| A record *recalls* a value that every copy has in its heap, and gives what a kind wraps around items as a *concatenation*. | An item is logged once, unless it has been on disk. |
-| Jobs are offered ahead, as fast as workers take them. If an older one becomes ready, the offers are withdrawn and their indexes never used again. | `work` always gives the oldest, also across a cut. |

@@ -1,5 +1,7 @@
 # Checking a run while it is under load
 
+The manual has [today's rules](../docs/internals/bench.md#what-it-checks). This page has the reasons.
+
 `bench` has to say whether every item arrived exactly once, at 300,000 puts a second for 30 minutes, with writers and readers of one
 connector in different processes. That is 540 million items.
 
@@ -45,26 +47,3 @@ reader they no longer do.
 
 On `blowup.yaml` at 20,000 puts a second, the limit of 256 MiB was reached after 823,710 operations, and the rate was held. The whole command took 36 s for
 20 s of load, on a machine with a load of 38. A wrong loss after the limit is found only by `--history` and `verify`, and the report says so.
-
-## What it checks
-
-`LiveChecker` follows each kind of item through the connector's graph, evaluating filters on the fields that the workload draws. That gives
-the sets of ports that must get exactly one copy, those that may get some, which of them fire in the put's own step, and where order is kept.
-
-| Checked | Over |
-|---|---|
-| Ports that must get an item got exactly those items, intact, and in the right step | All operations |
-| Each writer's order at each reader | All operations |
-| Ports that may get an item, as behind `lossy`: no copy too many, none refused, the right step | Counts of all, and a sample of 2,000 to 4,000 operations a connector |
-| Step ids | Each client's last few hundred, and a sample across clients and connectors |
-| Buffer capacity | Up to 128 instants, where one process has the writers and all readers |
-| Transformed items | Counts only |
-| No needless loss at a `lossy`, and no priority passed over | The [history check](../docs/workloads.md#checking-a-history), on the first 256 MiB of those connectors' operations: about 800,000. With several processes, until one has 32 MiB. |
-
-That history goes to a temporary file, and has the [same blind spots](history-check.md#what-a-history-cannot-show) as any other. The report says under `undecided` if it was cut short,
-or was not checked because the connector may have held items of an earlier run. Other connectors record nothing.
-
-A missing item is lost only if the buffers before its port, as `status` gives them after the run, and the takes with no known outcome cannot account for it.
-
-Values from an earlier run are allowed, up to the capacity of the buffers before a port. Little is known of what passes an `#RBA` component or a cycle;
-use `verify` for those.

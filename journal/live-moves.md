@@ -1,5 +1,7 @@
 # Moving a running part
 
+The manual has [today's rules](../docs/internals/moves.md). This page has the reasons.
+
 ## Problem
 
 Release 080e06c could move a connector only by deploying it again. That froze all of it, polled until its rounds had ended, passed its
@@ -88,27 +90,3 @@ That still waits for the kept outcomes to be copied, unless you add `--forget`.
 A move is refused, and the connector runs where it did, if the server is down or drained, has no shard, lacks the memory or the disk, or cannot keep up
 with the connector or reach the rest of it. A failure during a move loses nothing: the move finishes, or is called off. Until the shards
 at both ends answer again, the connector's state is `moving`, and it cannot be changed or undeployed.
-
-## Moving a part
-
-A part is named by its *origin*, the shard on which it was deployed. Cuts, buffers, routes and rounds use only those names, and
-`PartLocations` turns them into shards. Each move raises the part's term, so to the other parts a move is a failover. Nothing is drained:
-rounds in doubt move with the part.
-
-1. The catalog records the move. The target installs an empty part and compiles its expressions, the neighbours link to it, and the
-   clients are told to connect to it.
-2. The source sends a copy over its link, and then every effect that it writes. The part runs on.
-3. When the target is as close behind as it will get, and hears all the neighbours, the source *seals* the part. The pause begins.
-4. Once the seal is saved, the source tells the target to start. The target greets the neighbours and answers, and the source
-   redirects the clients.
-5. Once the start is saved, the catalog records the new place, tells all parts, and has the source erase its copy.
-
-| Rule | Why |
-|---|---|
-| The source's log decides: a part is the source's until its seal is saved, and the target's from then on. | No catalog commit lies in the pause, and a crash anywhere leaves one owner. |
-| Only the source can say that a move is called off. | It may have sealed. |
-| A new session of the link begins the copy again, after the seal too. | Nothing about its progress has to be saved. |
-| The copy's window is 2 MiB, plus twice what the part wrote meanwhile. | It gains on any rate, and the target's other connectors wait for no large records. |
-| The servers at both ends route by what they saw until the catalog has it. | A redirected client is not sent back. |
-| A new part, in a change too, runs once it lists its chunks. The old one is erased when a majority of the new shard has fetched them. | The pause does not grow with the backlog, and no file is swept before it is saved again. |
-| A connector moves one part at a time. | Two that moved at once could each look for the other at its old place. |

@@ -1,11 +1,13 @@
 # Negotiation by loans
 
+The manual has [today's rules](../docs/internals/loans.md). This page has the reasons.
+
 **Problem.** An offer bound nobody, so a lower fragment could use or time out a request on which a higher one was planning. Each starving
 request had added a heuristic with timers of its own: claims, reservations, gatherings, lookouts, handbacks, stays, lingering, last calls and
 echoes. A dozen known issues remained, and a take with a timeout of 0 never read a `variable` on another shard.
 
 **Choice.** Each end has one holder, which alone plans on it and times its requests out. The tree is depth-first, so all who could want an end
-lie on one path, and "the higher wins" needs no shared clock. [The rules](#the-rules-as-built) are below. Two other ways were weighed in a model of
+lie on one path, and "the higher wins" needs no shared clock. Two other ways were weighed in a model of
 explicit steps, and not built. One decider for everything made near steps pay the root's distance, 164 ms against 2. Passing tokens by age cost
 23% of contested steps, and nobody asks for a request that is used before it is seen.
 
@@ -191,35 +193,3 @@ Check with `sim/seeds calm` and `timed`, which need no change, and with a test t
 | More, up to `1m` | Partners come [further apart](patience.md#a-hard-limit) than that. |
 | Less | No step may stand still for longer. |
 | `0` | The number of steps matters more than who gets them. In a saturated ring, the nearest party may then get ten times the turns of another. |
-
-## The rules as built
-
-An end's *home* stores it. A fragment's *own* steps are those that none below it can decide. An end that a lower step could use is *shared*.
-
-| Rule | Why |
-|---|---|
-| **Hold.** The home lends an end to the highest fragment that asks, and names the holder in its offers. It takes the end from a lower holder at once, and refuses what that has sent. | The higher sees all that the lower sees. A far or silent holder delays nobody. |
-| A fragment borrows the ends that are not shared for good. A source whose only lower steps drop its items is shared once the first such step is seen. | Most regions send nothing about loans after they start. |
-| **Attempt.** Enabled steps are taken oldest first. One that lacks a loan asks for it, and withholds its ends from younger steps. | A nearer step would otherwise take them while the loan travels. |
-| A step is left to a lower fragment only if that is sure to find it, and no attempt relies on its ends. | Otherwise each would wait for the other. |
-| **Keep a reason.** For each own step that a request waits for, a fragment *watches* one shared end that it lacks. The home lends that end when it gets something that the filters would let through. If the step lacks none, the fragment *needs* them all. | Otherwise a lower fragment would use each request before it was heard of. |
-| **Hand back.** A fragment decides every step at an end that it needs, and keeps reasons for those too. It returns other shared ends, and withdraws its watches when no own step is awaited. | Rivals are served in one order, and other steps stay near. |
-| **Close.** A request that times out is offered as *closing*. The holder dismisses it when no step could serve it, or the root does if rivals rule out all its steps. An offer says if more items follow, from the disk or past its window, and those count. Cancels and closed connections act at the home. | No round finds its request gone. |
-| **Lose.** A loan ends when its holder is no longer above the home. Loans are not logged, so a new leader lends all its ends to the root. | |
-
-An enabled step fires, is disabled, or loses a request to an older step within 2d(d + 2) round trips, each with a commit. Here d counts the fragments on one path from the root that can decide steps.
-The simulator [enforces that](../sim/README.md#the-bound-on-waiting). A request that comes where the step relies on an absence disables it, and the step
-that has that request is a new one. These cases add to the bound:
-
-| Case | Adds |
-|---|---|
-| A fault | The failure detector's time. A new leader first waits until each neighbour has answered or is suspected, as far as the 2 s of a failover allow. |
-| A step that is in doubt holds a [whole buffer](buffer-beside-a-cut.md#the-rules-as-built), as full or empty | At the buffer's other end, the time until it is decided. |
-| A disk takes longer to read a buffer's next item than a round trip with a commit | The time for which the disk owes it, for the steps that use that item or rely on it. |
-| *Patience* | Up to the [connector's setting](../docs/promises.md#patience) and a few votes' time, once for each step. |
-
-Patience is for a step whose partners never wait together, and is best effort. Once a request has been passed at every end that it lacks, it waits for the rarest of them.
-All its step's ends are then kept from younger steps, for about twice the time that the others usually take. After a wait in vain, the next comes when its age has doubled.
-When a take's partners have met, [the search starts from it](bugs/two-partner-take-starves.md) before any younger source.
-After one that helped, later requests there claim the same ends at once, for a few round trips, so saturated rivals take equal turns.
-Likewise, a closing request waits one vote's time for a far port whose request has just been dismissed.

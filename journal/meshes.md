@@ -1,7 +1,9 @@
 # Meshes
 
+The manual has [today's rules](../docs/internals/meshes.md). This page has the reasons.
+
 **Problem.** In `ring`, each step needs two neighbours. On 12 servers one quay completed 2,636 puts and another 656, and the median put took 48 ms, though no round trip was over 12.
-The first guess was the [detour](choice-of-root.md#a-rings-detour). The larger cause is a rule of [loans](loans.md#the-rules-as-built): a fragment decides every step at an end that it needs, and so needs those steps' other ends too.
+The first guess was the [detour](choice-of-root.md#a-rings-detour). The larger cause is a rule of [loans](../docs/internals/loans.md): a fragment decides every step at an end that it needs, and so needs those steps' other ends too.
 Under load that spreads from rival to rival, until the root decides the whole ring along a path through all of it.
 
 ## Options
@@ -46,23 +48,6 @@ So a mesh is chosen up to five rivals, and not for a ring of three. **A ring of 
 
 `benchmarks/meshes` runs the same three shapes with a server for each fragment, and 4 ms between any two. One run with 12 servers on four cores of a busy machine gave a fairness of 0.79 for the ring, 0.80 for the grid and 0.88 for the pairs.
 Its waits, of 85 to 266 ms, were those for the processors.
-
-## The rules as built
-
-| Rule | Why |
-|---|---|
-| **See.** A fragment mirrors all that a step through it may touch. The compiler finds that by a walk which never turns from one writer of a node to another, nor between a router's outputs. | It can then decide its sources' steps, and say that a take of its own has none. |
-| Offers go along every way that such a step may take. A fragment uses the shortest, and keeps the others. | A step must not depend on a fragment that it does not touch. |
-| **Decide.** A step is decided at the home of one of its sources. If it has several, all try, and the oldest wins. | Nobody needs to agree on who decides. |
-| **Bid.** A fragment bids for its step's ends with the [logical time](logical-time.md) since which the request has waited. A take's time counts once a source of the step has passed it. | All homes then order two steps alike. |
-| Bids are part of a fragment's offer. | They come and go with its mirror, so no home keeps one for a fragment that is lost. |
-| A home lends an end to the oldest bid, at once. Without a bid the end stays where it is. | A stream without rivals asks once, and an idle holder delays nobody. |
-| After a step's round has fallen short, it counts only on loans for bids that still stand. | A loan for a withdrawn bid may have gone to a rival. Trusting it at first saves a round trip. |
-| A bid stands until its round is decided, or has let go after falling short. | The end is of no use to a rival before that. |
-| **Yield.** A step that is outranked at one end bids for that alone. Patience waits for no such step. | A waiting step would otherwise keep its neighbour waiting, and so on round the ring. |
-| **Go along.** In the turn in which a step gets an end, younger ones use it too. They leave the rival one take. They pass no rival that waited while the end had nothing, unless they came within a vote's time of it. | Strict order allows one step for each round trip. Those who had to wait for a take still get them in order. |
-| **Watch.** A waiting source bids for one far sink that each of its steps lacks. Such a bid counts only while the sink has room. | A nearer rival would use each take as it came. |
-| **Detour.** A participant in doubt whose coordinator is out of sight floods the mesh with a search for it. | A tree would have mended round the failed wire. |
 
 ## Wrong guesses
 

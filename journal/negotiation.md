@@ -1,5 +1,7 @@
 # How fragments negotiate a step
 
+The manual has [today's rules](../docs/internals/rounds.md). This page has the reasons.
+
 ## The problem
 
 A cut region must fire every step that the semantics allows, on any graph of fragments, with messages between
@@ -68,44 +70,3 @@ after the decider had given its take to another, and the lane of a failed round 
 place back. That left a swap of neighbours in 3 of 16 first rounds. Starting the running average of a vote's time at 150 ms
 failed `FairnessTest`: it decays too slowly, so a silent leaf held up other writers for over 100 ms. Instead a fragment's
 first vote alone may take 300 ms.
-
-## A step across a cut
-
-A fragment is deployed with its own channels and cut wires only, and exchanges messages only with fragments at the
-other ends of those wires.
-
-**Phase 1 finds steps, and logs nothing.**
-
-- The fragments keep a spanning tree by telling neighbours their path from the best root. Each side of a partition grows
-  its own tree. The tree is depth-first, so each step has a fragment of its own that sees all of it.
-- Each fragment offers its parent what its subtree can do: once, the rules with runs of syncs erased; after that,
-  changes to the windows of waiting requests. A source's items ride with its offer.
-- Each fragment runs the same automaton over its own rules and those offered to it. A wire that leads out of sight
-  carries no flow and gives no reason. So a step is decided by the lowest fragment that sees all of it.
-- A wire to a fragment above the parent is a *shortcut*. Offers go that way too, and rounds come back by it.
-- Each end has one *holder*, which alone plans on it and times its requests out: see [Loans](loans.md#the-rules-as-built).
-
-Only messages stay between neighbours. Apart from what [folds](folds.md#the-rules-as-built) hide, a fragment mirrors every rule, request and item of its subtree, and the root's one thread limits a wide region.
-
-**Phase 2 commits them, and alone gives safety.**
-
-1. The coordinator groups a turn's steps into rounds, and sends each fragment its share the way that its offers came, with the items that
-   its sinks get. Fragments in between pass it on and keep nothing.
-2. Each fragment tries its share on its real state, holds and logs the longest prefix that it can do, and votes. It waits
-   for no hold, except [at a buffer](buffer-beside-a-cut.md#the-rules-as-built). It waits for its log unless it can [vote early](early-votes.md#the-rules-as-built).
-3. The coordinator logs the shortest prefix with its own effects, and then sends the decision.
-4. A fragment answers its clients as soon as the decision arrives, logs it, and acknowledges.
-
-| Rule | Why |
-|---|---|
-| Rounds hold an end for one coordinator's term at a time, each naming the round before it. | Many rounds can be in flight, and a short one voids those behind it. |
-| A coordinator reserves room at its own sinks by count, and binds a take only when it decides. | A silent writer holds nobody else's place. |
-| A round with a put that has waited longer than its vote will take binds before later rounds, unless that vote is late. Rounds of one turn bind in the order of their steps, and one with an absence as a whole. | The quickest vote must not get the first take. |
-| A reason ("no take waits", "the buffer is full") is checked and held like a use. | A stale offer can cost time, but never an item. |
-| A put port that a step uses is a reason too, if the step has read its other clients' items. | A low item must not pass a high one at the same port. |
-| A step that sets an item aside checks and holds its *partners*, the ends that would have fired with it. | The expression may have failed on a stale cell, or on a put that has gone. |
-| A request that arrives against a held absence is saved at once, like any other. | A failover must not erase it. |
-| A `lossy` in front of a sink is folded into it, and decides at the sink's own fragment. | The cut wire always accepts. |
-| A round is given up when a link is lost, or when a vote takes over 3 s and three times as long as that fragment's recent ones. A vote that comes too late trebles the wait. | A long route or a slow disk must not fail every round. |
-| A commit is kept until every fragment has logged it. An abort has no record. | Any round that is neither kept nor open was aborted. |
-| A fragment in doubt keeps asking, and the answer waits for a commit. | A deposed leader cannot abort its successor's round. |

@@ -1,5 +1,7 @@
 # One instant for a step across a cut
 
+The manual has [today's rules](../docs/internals/rounds.md#one-instant). This page has the reasons.
+
 The lease described here has been replaced by [second looks](bugs/lossy-misses-earlier-take.md).
 
 ## Problem
@@ -32,22 +34,3 @@ decided later gives up those steps and plans them afresh. This assumes that two 
 A request that meets such a round is saved up to a round later than others, and a failover in that time erases it like any that is on its way.
 It can be served meanwhile. The simulator's other oracle, that a request is in the log from the first commit after it arrived, had to allow for that: it now
 holds these requests to the longest lease, and `OneInstantTest` to the round's end and to the first lease. Ports that nothing passes over are as before.
-
-## The rules as built
-
-A hold cannot keep a request from arriving, and a round's fragments look at their ports at different times. So a vote says whether its share
-relies on an absence, and how long all that it saw had been so. A fragment with an absence must *look again*, and vote again, until it was
-last asked later than anything changed at any other fragment or in the rounds before. A round whose ports were quiet needs no second look.
-
-| Rule | Why |
-|---|---|
-| A request that has come cuts the round short. If no step is left, the next one goes alone, and binds the takes that come. | A bound take cannot expire, so the step commits after one look for each port at most. |
-| The second vote waits for a commit. | A deposed leader could miss a request that its successor has saved. |
-| A coordinator binds only takes of its own that were there when it last asked. If they have gone twice, it holds them while it asks. | A later one may be newer than a request that was missed. |
-| After a short round, a step that goes alone also leaves *optional* takes to their fragments. Such a port is the only end that a `lossy`'s item reaches, through filters and transformers. The votes say which takes were used, for the mirrors and for `trace`. | The step is allowed with or without the take, so it can be bound late, or expire early. |
-| A reason at a put port carries a *sieve*: the filters on each way to a high input, a `syncdrain` or a rule. | Puts that it drops can rule out no step, and may come and go. |
-| A port that has spoilt a round is left out of the next one's reasons, if the step is allowed whatever waits there. | A search reads more ports than it needs, and a busy one would spoil every try. |
-| A request that came and went between two looks is a change. A round gives up after 16 looks that bind nothing. | Such requests on two shards may have covered every instant. |
-| A request that came against an absence is not dismissed until that round is over. If the round fell short, it stays until a try commits. | Each try then has one more port with a request, so pollers cannot spoil them all. |
-
-While new takes reach two fragments in every round trip, no instant can be shown at which both lack one. A broadcast then keeps its readers' pace.

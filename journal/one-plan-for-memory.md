@@ -1,5 +1,7 @@
 # One plan for a server's memory
 
+The manual has [today's rules](../docs/internals/memory.md). This page has the reasons.
+
 ## The problem
 
 Nineteen places took a fraction of the heap, and together they allowed about twice of it. `memory_soak` killed a 256 MB server in one run of six.
@@ -83,28 +85,3 @@ Definitions take up to half of a server's heap, and the server itself 24 MiB. Th
 | `answers` | 2/32 | Unread refusals and large answers | They wait. |
 | `work` | 3/32, and what others can lend | Deploys, large answers to operators, and searches | Deploys wait for 45 s and answers for 20, and then get 503. Searches wait. A deploy that cannot fit is refused. |
 | `network` | A third of the heap's size, outside it | gRPC's buffers | Stalled streams are [cancelled](../docs/api.md#grpc). |
-
-## The rules as built
-
-`MemoryPlan` divides the heap into [pools](../docs/limits.md#memory), and `Pool` has the two rules of all of them. In a pool's last quarter a holder grows only while
-it has under an eighth of what is free. Small requests are not counted at the server, so a put takes no lock.
-
-A shard's leader divides its share of `queues` by kind (`Budget`), so that full buffers never stop takes. Each kind is assured a little, and may use what the others leave: about
-half of the share in all. Followers hold what their leader has logged, so it goes by the smallest of their heaps.
-
-| Rule | Why |
-|---|---|
-| A kind that is over five eighths full is evicted to as far below that. A holder that is held back evicts itself. | Writers wait only while the disk lags. |
-| An evicted buffer seals all but 2 KiB, and eight small chunks are later joined. Lists of chunks push the other kinds aside, and past 40% of the share hold their writers back. | A chunk costs 400 bytes, so 256 MB heaps hold about 30 GB on a shard. |
-| A buffer reads ahead twice what its reader has taken, up to 4 MiB. An eviction cuts that to a quarter. | Memory goes to backlogs that are read. |
-| A first item over 2 KiB is unloaded too, until its region changes. In a cut region, or beside other such items, they take turns of a second. | The items that one step takes from disk must fit together. |
-| A buffer has at most 128 MiB outside chunks, a client 64 MiB of kept takes, and a connector 256. A client with no room for refusals gets `unknown` for timeouts. | They bound a lagging disk's effect on large heaps. |
-| A client's next `seq` always gets in if it is a take, or a put of up to 256 bytes. | It may be what brings relief. |
-| A connector has 16 MiB in undecided rounds and 8 searches aside. Found steps that cannot fire hold one step's worth, or are found again later. | Steps under way cannot be evicted. |
-| A shard answers 16,384 cancelled takes, and 65,536 rejections, for each commit. Its inbox pauses streams at 2 MiB, gives 429 at 16, and drops other shards' frames at 64. | Nothing else counts these. |
-| A move or a change may bring a shard to one and a half shares. Tombstones get a sixteenth. | The first is sealed soon. Nothing removes the second. |
-| Large deploys, and large answers to operators, borrow one at a time, and the lenders' limits fall meanwhile. Searches share half of what is spare, beside the oldest. | The sum of the limits never grows. |
-
-A definition counts 5.5 KB for each fragment, 1.6 KB for each port, cut wire and end of a buffer, and 1.2 KB for each other channel. On each shard it adds 140 bytes for each character
-of its expressions, 25 KB for each pattern, 150 bytes for each rule and term, and five times its initial items and constants. A change counts both connectors. Checking one takes 2 KB for each port,
-800 bytes for each channel and 500 for each further node. One large evaluation for each GiB, and the copies of a large step, lie outside the pools.

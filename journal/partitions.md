@@ -1,7 +1,7 @@
 # Partitions in the cluster
 
 Eighty small machines held 600,000 puts a second while the mean server used half a core: the two hottest connectors each ran on one thread, behind one uplink.
-Partitions divide both. This page is about the servers' side. [The rules as built](../docs/internals/partitions.md) are in the manual.
+Partitions divide both. This page is about the servers' side. [The rules](../docs/internals/partitions.md) are in the manual.
 
 ## What stands for the whole
 

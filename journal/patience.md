@@ -1,6 +1,6 @@
 # Patience, and why it no longer grows
 
-**Problem.** [Patience](loans.md#the-rules-as-built) left out connectors on one shard, and never held a rival for over 1 s. So [a put with two partners starved](bugs/two-partner-put-starves.md) with default settings.
+**Problem.** [Patience](../docs/internals/loans.md#patience) left out connectors on one shard, and never held a rival for over 1 s. So [a put with two partners starved](bugs/two-partner-put-starves.md) with default settings.
 
 **Rule of 0.5.0.** It applies to every region of four ends or more. If a wait is in vain, and was shorter than the missing partner usually takes, the request's next may be four times as long, up to a minute.
 The first such wait is repeated as soon as both partners have passed the request again. Later ones come when its age has doubled, as before. Each request begins anew.

@@ -1,5 +1,7 @@
 # Where unpinned nodes go
 
+The manual has [today's rules](../docs/internals/placement.md). This page has the reasons.
+
 ## Problem
 
 Rules pin a few nodes. The rest of a region should go where it cuts the fewest wires, since every wire is in each offer and round. That is a
@@ -63,19 +65,3 @@ The gain is about 6 ms, half of what the round trips promised. With the hub at b
 most of the rest. Figures over 500 are one machine that could not keep up with the hot connectors that it was dealt. That happened twice with the change and once
 without, so crowding the hubs onto two sites may cost something near saturation. On 80 machines at 240,000, one run of four held with it and none of three
 without. It was kept for the shorter waits below saturation.
-
-## The rules as built
-
-With no file, a small connector runs whole on the least loaded shard. From 2,000 channels and ports, it is split at its largest buffers
-over several shards, but never at one with under 64 places. A synchronous region is cut only if rules part it,
-and each step that crosses a cut is then negotiated.
-
-An unknown key, an unknown site and a rule that matches no node are errors. Other nodes go where they cut the fewest wires, so an unnamed
-node in the same region as a `durability: site` node may share its copies. So do regions without ports that lie wholly between such nodes.
-Where several sites would cut equally few, they avoid a *remote* one, whose round trip to its nearest neighbour is at least 3 ms and half longer than the shortest between two sites.
-The cluster measures that when it deploys, and nothing moves if it changes later.
-In a region that is cut anyway, a node that fills a buffer of under 8,192 places joins that buffer's reader even at the price of one more wire.
-
-A buffer is named after the nodes that it joins, as in `hub->audit`, and a cell after its component's first input and output, as in
-`a->b:$m`. A second one between the same nodes adds `~2`. Fifos that follow each other, with only syncs between them and no port or other
-channel attached, run as one buffer with the sum of their places. In a change, [held items](../docs/operations.md#where-held-items-go) follow ports and channels.

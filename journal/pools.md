@@ -1,6 +1,6 @@
 # Pools, bags, and puts that cannot flow
 
-The [rules as built](../docs/internals/pools.md) are in the manual. This page has the reasons.
+The manual has [today's rules](../docs/internals/pools.md). This page has the reasons.
 
 ## The problem
 

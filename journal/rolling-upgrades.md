@@ -1,9 +1,11 @@
 # Upgrading one server at a time
 
+The manual has [today's rules](../docs/internals/upgrades.md). This page has the reasons.
+
 **Problem.** Every upgrade stopped all servers. A hello demanded an equal version, and a release shut earlier ones out of a folder at its first start.
 Whatever lets a later release roll over this one has to be in this one.
 
-**Choice.** One level of formats, in the catalog. [The rules](#levels-of-formats) are below. Nothing is added to a put, and a read from a peer's socket compares two numbers.
+**Choice.** One level of formats, in the catalog. Nothing is added to a put, and a read from a peer's socket compares two numbers.
 
 | Option | Outcome |
 |---|---|
@@ -50,27 +52,3 @@ A kill still meets a cold successor. Drilling every server that restarts beside 
 | A server fails during `--finish` | The cluster serves on, but no server can be taken back. Start that one on the later release, and repeat the command. |
 | The earlier release is started afterwards, on any folder | It says so and exits with 2. Start the later release on the same folder. |
 | You must go back afterwards | `restore` a [backup](../docs/operations.md#backups) from before `--finish` into a new cluster. |
-
-## Levels of formats
-
-One number in the catalog stands for all that servers store and send each other. Release 0.4.0 has level 1. A release reads every level up to its
-newest, and writes the one that its view of the catalog names.
-
-| Rule | What follows |
-|---|---|
-| A hello names the level that its sender requires, and the newest that it reads. Servers talk if each reads what the other requires. | Releases mix, and an earlier one is sent nothing that it cannot read, even on an empty or old folder. |
-| `upgrade --finish` has every member save the level, as an empty file `level-N`, and require it. Only then does the catalog name it. | A server that is taken back meanwhile either holds the level down or cannot start. Shards need not switch at one instant. |
-| A backup names its catalog's level, as a later version of its records, which 0.4.0 checks too. | A cluster at a lower level refuses it. |
-| A server that joins later requires the level from its first view on. A new cluster begins at its founder's newest. | No command is needed for either. |
-| A starting server stops when its cluster requires a level that it lacks. One that the catalog has let in only hangs up. | A stray server cannot stop a running cluster. |
-
-To change a format, raise `Release.newestLevel`, and keep the earlier writer beside the new one:
-
-| Change | May be used |
-|---|---|
-| A field at the end of a hello, or in a call between servers, that the receiver may ignore | At once. Earlier releases skip it, and their relays pass a hello on whole. |
-| A call or a channel that the sender can do without | At once. Earlier releases answer such a call as unavailable, and drop such a channel's messages. |
-| Records, snapshots, chunks, files, backups and frames between engines | Once `Catalog.level()` has the level. |
-| A field in the catalog or in an operator's request, a constant of an enum, or another meaning of what exists | Likewise. An earlier leader would erase or ignore the field, and fail on the constant. |
-
-`faults/harness/next_release.py` builds such a release from the checkout, and `faults/upgrades/rolling_upgrade.py` rolls to it and back.

@@ -1,5 +1,7 @@
 # Runs of steps
 
+The manual has [today's rules](../docs/internals/runs.md). This page has the reasons.
+
 Pieces 1 to 3 are told as they were built. Pieces 4 to 6 are told as they were designed, with estimated gains.
 
 **Problem.** Quaymark stops at about 300,000 puts a second, and should reach 600,000. A put costs the engines' threads 15 µs, and the servers allocate 13.7 KB and
@@ -134,7 +136,7 @@ So anyone may replace a run by its single steps at any time, and tell nobody. Th
 | Who | Splits a run when |
 |---|---|
 | A participant that prepares | It has too few requests or another item, is a keyed buffer, or has [folds](folds.md). The single steps then give the prefix. |
-| The coordinator | The prefix ends inside it, an own sink lacks even turns or memory, a trace has begun, or the round needs [one instant](one-instant.md#the-rules-as-built). |
+| The coordinator | The prefix ends inside it, an own sink lacks even turns or memory, a trace has begun, or the round needs [one instant](../docs/internals/rounds.md#one-instant). |
 | A participant that resolves | The prefix ends inside it. |
 | A new leader, a pledge's recovery, a forced undeploy | Always. |
 
@@ -224,15 +226,3 @@ Timed seeds missed the first, since their clients send one request at a time.
 
 The simulator's auditor applies each run that a shard fires or decides as single uses, and checks each prepared one as single holds.
 No test brings a run to the fixed limits of 64, 128 and 256 MiB on purpose.
-
-## The rules as built
-
-If a step came from the cache and has no rival, the source's next items that reach the same sinks join it in a run. That has one hold, one need and one follow-up
-for each end, and one effect in each log. Its steps keep their own ids and outcomes.
-
-| Rule | Why |
-|---|---|
-| A run ends where a lane or a chunk runs out, an item goes elsewhere or a limit of memory might be reached, and at 256 steps or 128 KiB. | It has the steps that would have fired one by one. |
-| A port's clients take turns within it, up to 32. Each gets an effect with every so many steps. In a round, only the coordinator's own readers do. | The order of service stays as it is. |
-| A fragment that cannot prepare, commit or resolve all of a run splits it into single steps. So do folds and recovery. | Prefixes count steps, and there is one protocol. |
-| Steps stay single while a connector is traced or its ends are contested, and at keyed buffers. | Those look at each step. |

@@ -23,7 +23,7 @@ A connector has gauges only for the shards that this server leads and has sample
 
 | To watch | Metrics |
 |---|---|
-| Work | `steps_total`, `negotiated_steps_total`, `runs_total` and `steps_in_runs_total` ([runs](runs-of-steps.md#the-rules-as-built)), `operations_total{operation,outcome}`, `streams`, `http_responses_total{status}` |
+| Work | `steps_total`, `negotiated_steps_total`, `runs_total` and `steps_in_runs_total` ([runs](../docs/internals/runs.md)), `operations_total{operation,outcome}`, `streams`, `http_responses_total{status}` |
 | A connector's rates | `connector_puts_total{connector}`, `connector_takes_total{connector}`, `connector_steps_total{connector}`. They leave out refused puts, and never fall while the connector is deployed. |
 | Waits | `wait_seconds{operation}` (a histogram that samples one operation at a time of each session), `waiting_operations{connector}` |
 | Negotiation | `searches_aside_total` (searches too long for a turn), `rounds_total`, `short_prefixes_total`, `aborted_rounds_total`, `in_doubt_rounds{connector}` |

@@ -3,7 +3,7 @@
 **Problem.** In 0.3.0 a leader with a slow link or a starved process raised p99 by 8 to 100 times. One that clients could not reach stopped its connectors. It kept the lead, and `status` said Healthy.
 The failure detector takes any byte as health, and the balancer relieves only load.
 
-**Design.** [The rules](#the-rules-as-built) are below.
+**Design.** [The rules](../docs/internals/slow-servers.md) are in the manual.
 
 | Choice | Rejected | Why |
 |---|---|---|
@@ -97,21 +97,3 @@ The demotion came after 25 minutes, while two more clusters and six clients ran 
 - A leader that fills its links with its own traffic may be demoted, and its successor next. [Even overload can still demote](bugs/healthy-server-is-called-slow.md) too.
 - A local gRPC probe more often than every 2 s hides that clients miss a server, and its clients are then [relayed](relayed-streams.md).
 - The balancer treats a demoted server like a silent one, so it moves nothing to shards with a copy there.
-
-## The rules as built
-
-Each server compares itself with its *peers*, the servers with which it shares a shard. *Far worse* means three times the figure of most peers, and 50 ms more, for 2 s.
-
-| Reason | Evidence |
-|---|---|
-| Disk | Three in four of its fsyncs are far worse, or one hangs. An idle disk is not judged. |
-| Links | Its round trips are on average far worse than nine in ten of theirs in the last 10 s, and theirs are within 100 ms. Most peers must each see 20 ms of that. Only the time beyond each link's quickest of the last day or two counts, so a distant site is not slow. |
-| Processor | The same, and its own timers are late too. It is excused while it uses over half a core and a quarter more than its peers, since that work would follow its leads. If it and its peers are all 20 ms late, the quarter is enough, and excuses its links too. |
-| Clients | For 2 s nothing has arrived at its gRPC port, and libraries have missed it or been [relayed](../docs/clients.md#failover-and-networks) to it. Clients must reach most of its peers at their advertised addresses, so a load balancer or a forwarded port makes nobody slow. |
-
-A slow server hands over every lead, without the catalog, and the balancer gives it nothing. As in a failover, its connectors may then run at another site than their rules name. It keeps
-its copies and its votes, and leads where no other copy can. `status` shows the reason, and `--check` fails. Stop no other server meanwhile, or commits wait for the slow one.
-
-It leads again after 10 calm seconds. If clients missed it, that takes a minute unless one gets through. Each relapse within five minutes doubles the wait, up to 32 times.
-A server does not become slow while half of its peers are. Each reason needs two peers that answer. One that has just started and leads nothing is not called slow until
-it has caught up, nor for its processor in the 30 s after that. It gets no lead while it shows a symptom.

@@ -1,5 +1,7 @@
 # Workers, and names that expire
 
+The manual has [today's rules](../docs/internals/libraries.md#workers). This page has the reasons.
+
 A worker for `jobs` needed two sessions, a timer and two durable names. Shared names ended each other, and each fresh name that was killed
 stayed among a port's 65,536, with the jobs that it had taken. [The manual](../docs/clients.md#workers) has what one call now does.
 
@@ -69,24 +71,3 @@ The fullest server's `queues` pool rose to 58 MB, most of it the rows of leased 
 
 - A handler that hangs keeps its job for as long as its process lives.
 - Names that are at a port when it is undeployed stay with its other outcomes, until it is deployed again or forgotten.
-
-## The rules as built
-
-[Patterns](../docs/patterns.md) has one in each language. It takes a job only for an idle handler, of up to 8,192, and renews each running job's lease at a third of its time.
-A handler that blocks gets a thread of its own. A job whose lease ran out [runs by itself](confirmed-retries.md#what-the-libraries-do). Each job costs its handler a round trip, so quick ones need a concurrency of hundreds for a high rate.
-
-| The handler | The worker reports |
-|---|---|
-| returns JSON, or `null` | That value |
-| throws | An error with the first 4,096 characters of the exception. `RetryLater(message, delay)` also postpones the next attempt. |
-| returns what is not JSON, is over 2 MiB, or is refused by the connector | An error that says so |
-| never ends | Nothing, and it keeps the job. Give a handler's own calls timeouts. |
-
-A job runs again if its worker dies, or cannot reach the cluster for a whole lease, or if a change cuts the lease to under a third while the job runs. So make its effects safe to repeat.
-A worker outlasts any outage. `await()` throws if it cannot go on, as after an undeploy. `close()`, also the connection's, stops taking and waits for the
-running handlers, and then up to 5 s for their reports. A handler must therefore not wait for either.
-
-A worker's names are `tmp-ephemeral-` and a UUID, so its token needs `--client 'tmp-*'`. The cluster erases such a name 10 s after its last session, or sooner to make room for
-another client, and keeps nothing of it. The exception is a name that holds an item without a job's `ticket` and `job`, which stays for [`collect`](../docs/cli.md#a-client-that-is-gone).
-No other client's name expires. A worker that comes back after its erasure puts again only the reports that had not arrived. A port knows that of its erased workers
-[for a lease](bugs/erased-worker-repeats-report.md#how-long-the-number-is-kept). Any other drops its unanswered reports, so one that had not arrived costs its job the lease and a try.

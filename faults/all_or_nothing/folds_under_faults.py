@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Groups of ports that are offered as one end lose and double nothing while servers fail (journal/folds.md).
+"""Groups of ports that are offered as one end lose and double nothing while servers fail (docs/internals/folds.md).
 
 Small copies of the wide connectors run under load. Each server is killed, paused or cut off in turn.
 """

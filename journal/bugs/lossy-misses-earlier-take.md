@@ -10,7 +10,7 @@ coordinator bound a newer take of its own; and a step missed a take older than o
 **Cause.** Each fragment looked at its port when its share arrived, and a hold cannot keep a request from arriving. A lease only bounded the time between the looks.
 
 **Fix.** The lease is gone. Fragments with an absence look again until each was last asked after anything changed at another
-([architecture](../one-instant.md#the-rules-as-built)). No clocks are compared. One duration, halved, lets a round over quiet ports skip the second look.
+([architecture](../../docs/internals/rounds.md#one-instant)). No clocks are compared. One duration, halved, lets a round over quiet ports skip the second look.
 
 | Design | Verdict |
 |---|---|

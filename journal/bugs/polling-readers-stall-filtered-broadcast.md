@@ -7,7 +7,7 @@
 **Cause.** A take that comes during a round can be given the item only at a port right behind a `lossy`. At any other it ends the round, and the takes that the step had planned on expire meanwhile.
 
 **Fix.** After a round has fallen short, the automaton finds the next step's *optional* takes, with the item that each would get. The step goes alone, and
-each fragment gives or loses that item as at a folded `lossy` ([architecture](../one-instant.md#the-rules-as-built)). A port whose requests a round has missed also lingers.
+each fragment gives or loses that item as at a folded `lossy` ([architecture](../../docs/internals/rounds.md#one-instant)). A port whose requests a round has missed also lingers.
 
 | Design | Verdict |
 |---|---|

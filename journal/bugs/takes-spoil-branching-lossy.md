@@ -11,7 +11,7 @@
 | are served by near writers | 2.0 to 3.4 s | The same | 0.7 to 0.9 s |
 | Both | Served once | 2.0 to 3.3 s | 0.8 to 1.0 s |
 
-**Cause.** No one fragment can settle such a loss, so a round falls short if a take comes or goes. A take that has timed out [stays until a try commits](../one-instant.md#the-rules-as-built), so each try gains a port.
+**Cause.** No one fragment can settle such a loss, so a round falls short if a take comes or goes. A take that has timed out [stays until a try commits](../../docs/internals/rounds.md#one-instant), so each try gains a port.
 One that was cancelled or served left at once, and the next try started from nothing.
 
 **Fix.** Takes no longer leave between tries.
