@@ -3,7 +3,7 @@
 Each page here is one design decision: the problem, the options with their numbers, what failed, and the choice. A page tells how things stood when it
 was written, with the names of that time. [Architecture](../docs/architecture.md) and [Internals](../docs/internals/README.md) describe today's code.
 
-[bugs/](bugs) has a page for each bug, named after its symptom. [attempts/](attempts) has the code of designs that were dropped.
+[bugs/](bugs/README.md) has a page for each bug, named after its symptom, and a list with their states. [attempts/](attempts) has the code of designs that were dropped.
 
 ## Connectors and their meaning
 

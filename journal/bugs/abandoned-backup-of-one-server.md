@@ -1,5 +1,7 @@
 # A backup from a history that was given up replaced acknowledged items
 
+**Since then:** [Marks](../marks.md) tell the histories apart, and the case with `--together` passes in `fast_clock_revives_abandoned_backup`.
+
 **Found by** an independent model tester of the restore fixes (`faults/no_silent_loss/abandoned_backup_of_one_server.py`).
 
 **How it showed.** The whole cluster was put back to Monday, and went on. Later one server got its backup from the Tuesday that was given up. Its items replaced the newer ones, and `status` was healthy.
@@ -18,7 +20,7 @@
 **Clocks that were ahead.** An independent model tester of this fix started a cluster once with its clocks a day ahead (`faults/no_silent_loss/fast_clock_revives_abandoned_backup.py`). No right date then reached the stored term, and both
 histories counted on from it. Such dates now count from a later era. At first any error of over a minute began one, and a third independent model tester showed that it then
 outlasted the error (`faults/no_silent_loss/era_outlives_clock_error.py`; `TermsTest`). It now takes 15 hours, which is more than any time zone. A smaller error still confuses two histories that both begin before the date has made up for it. If the clocks were ahead only in the history that was given up, its terms are the higher. A starting copy therefore also sets itself aside
-if a majority with a leader has committed what it lacks. When all copies restart together there is no such leader, and that case is open (`--when tuesday --together`).
+if a majority with a leader has committed what it lacks. When all copies restart together there is no such leader, and that case was open (`--when tuesday --together`).
 Letting the majority win without a leader was set aside. The same three disks arise when two copies get a Tuesday backup and the clocks were right, and there the single copy is the one to keep.
 
 **A server that the restored cluster has never heard from** (`faults/no_silent_loss/later_server_revives_abandoned_history.py`, by the same tester) is believed, and its rows can put a connector's items out of reach. No fix is possible: its

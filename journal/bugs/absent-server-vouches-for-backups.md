@@ -1,5 +1,7 @@
 # A server that had been away vouched for two backups
 
+**Since then:** [A cluster that may have lost something stops](../stop-and-ask.md), which has replaced the timer. What is left is [rollbacks that no server in reach can see](../../docs/operations.md#rollbacks-that-go-unnoticed).
+
 **Found by** an independent model tester of recent fixes (`faults/no_silent_loss/absent_server_vouches_for_backups.py`, written again from its notes).
 
 **How it showed.** A shard's leader was killed or paused, and a queue moved away. The other two servers were put back from before the move, and the three met before the catalog's servers had started.
@@ -20,6 +22,6 @@ server away, such a shard waits for the catalog. A failover there no longer asks
 
 [A later fix](lapsed-bearings-stop-cut-site.md) took back part of that cost.
 
-**Limit.** The 6 s are a timer. A server that is away for less, while a part moves and both its partners are put back and started, is still believed. That is a known issue, which `RestoreTest.norDoesOneThatHasJustSeenTheShardServed` shows. It was not tried on servers.
+**Limit.** The 6 s are a timer. A server that is away for less, while a part moves and both its partners are put back and started, is still believed. That was a known issue, which `RestoreTest.norDoesOneThatHasJustSeenTheShardServed` shows. It was not tried on servers.
 
 **Tests.** `RestoreTest.oneServerThatWasAwayDoesNotVouchForTwoThatWerePutBack` for the first three, and `SavesTest.aPartThatHasLeftIsSavedAtOnce`. Only the script pauses a leader.

@@ -10,3 +10,5 @@ An objection writes nothing, so nothing showed that this leader was deposed. The
 **Fix.** A leader commits an empty record before it calls a version stale. The first try of a change names no version, so most changes cost one more commit.
 
 **Test.** `ChangesTest.aDeposedLeaderCallsNoRepeatStale`.
+
+**Area:** all_or_nothing

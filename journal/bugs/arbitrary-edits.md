@@ -11,3 +11,5 @@
 | What a spout had given beside earlier items came to need partners. | Its full buffers stopped the held items. | An edit that a spout leads to is ahead of the items that it meets. |
 
 **Test.** `ArbitraryChangesTest` with `-Dedits=100000`, and examples in `PartwayItemsTest`.
+
+**Area:** faithful

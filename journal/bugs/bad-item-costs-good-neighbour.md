@@ -15,4 +15,4 @@ For the second it must go, or it wedges the connector. One run cannot do both. T
 
 **What would narrow it.** The expression's last success tells the two apart, but only its leader remembers that. Logging it is not built: it would change the format, and add a write to such steps.
 
-**Test.** The script, which is expected to fail. With `--meant texts` it is the second user: the same requests, and the opposite verdict. `--told` and `BlameTest` show the part that is fixed.
+**Test.** The script, which was expected to fail. With `--meant texts` it is the second user: the same requests, and the opposite verdict. `--told` and `BlameTest` show the part that is fixed.

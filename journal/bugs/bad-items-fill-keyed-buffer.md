@@ -9,7 +9,7 @@
 **Fix.** The items that wait at several inputs are also tried together. If a waiting item has other types than the one in the output, its unknown result and partners are taken to differ likewise.
 While the producers send what they always sent, bad puts still cost nothing.
 
-**Still open** where only what is unknown has been mended, and the leader has never seen the expression succeed. Jobs 1, 2 and 3 have texts as results, job 4 waits, and numbers are put.
+**Left open then** where only what is unknown has been mended, and the leader has never seen the expression succeed. Jobs 1, 2 and 3 have texts as results, job 4 waits, and numbers are put.
 A user with a bad worker needs the results to go. One with a bad writer needs them to stay. Both send the same bytes, as [in a plain buffer](bad-item-costs-good-neighbour.md).
 
 | Option for that | Why not |

@@ -7,3 +7,5 @@
 **Fix.** Only the source whose item goes has had its turn.
 
 **Test.** `SimulationTest` replays the seed.
+
+**Area:** progress

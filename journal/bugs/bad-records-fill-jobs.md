@@ -14,4 +14,4 @@
 | Retype a result if its job has nothing of that type left | It fails that test. |
 | Work the waiting job beyond the capacity | It alone would tell, but the connector does not allow that step. |
 
-**Test.** `bad_records_fill_jobs`, which is expected to fail.
+**Test.** `bad_records_fill_jobs`, which was expected to fail.

@@ -5,3 +5,5 @@
 - **Fix.** A machine's capacity is at most the shares of its servers.
 - **Cost.** A small local cluster moves parts at a lower load.
 - **Test.** `BalancerTest.aLocalServerIsJudgedByItsShareOfTheCores`, in which nothing moves without the fix.
+
+**Area:** operations

@@ -7,3 +7,5 @@
 **Fix.** It gathers the list at every poll. It also looks for the pinned connector in all servers' logs, which have the moves of every leader.
 
 **How it was found.** In a whole run of the tests, before the release of 0.4.0.
+
+**Area:** operations

@@ -7,3 +7,5 @@ A part that uses up its slice of 0.5 ms counts as *busy*, and was sure of only o
 Connectors whose steps form runs never need a whole slice. So it was always `gate`, whose 39 writers take turns.
 
 Busy parts together now get as long as everything else has taken since they last ran, up to 10 ms a turn. Where the thread has time to spare, a turn is as short as before. `FiringTest` has the case.
+
+**Area:** progress

@@ -1,5 +1,7 @@
 # A site that a step did not touch held it up
 
+**Since then:** The script passes, also with `--rival`. [One case](../cut-off-rival.md) is a known issue.
+
 **Found by** an independent model tester of steps across cuts (`faults/progress/bystanding_site_blocks_steps.py`).
 
 **How it showed.** Items went from site b to site c. When site a was cut off, with an idle port that cannot fail over, they stopped until the cut healed.
@@ -39,4 +41,4 @@ through a's wires. No rule can have all of it: one writer's steps commit in orde
 A fix that keeps the order and the rate must move the root to the fragment that all these steps share, while they run. That was not tried.
 
 **Test.** `DoubtTest.aShardThatAStepDoesNotTouchNeverHoldsItUp`. Three of its eight moments fail without the fix. `aShardThatHasHadItsOwnStepHandsTheOthersBack` fails without `Handback`.
-`aShardThatKeepsHavingStepsDecidesNoOthers` is expected to fail.
+`aShardThatKeepsHavingStepsDecidesNoOthers` was expected to fail.

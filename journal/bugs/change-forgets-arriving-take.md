@@ -1,5 +1,7 @@
 # A request that came during a change did not count
 
+**Since then:** [A change keeps its ports open](../change-keeps-ports-open.md), which has ended the case of the slow client too.
+
 **Found by** an independent model tester of the core (`faults/delayed_or_refused/change_forgets_arriving_take.py`).
 
 **How it showed.** Readers behind a `lossy` sent their takes while the connector stood still for a change. A put came a second later, and its item was lost. A low put passed a high one in the same way, and a saved put fired although its client had closed the connection.
@@ -18,7 +20,7 @@ One second was too short. Beside a silent server, a library that has searched fo
 At first [a failover ended the 2 s](failover-ends-return-time.md), and [`why` misnamed them](why-blames-undecided-step.md).
 
 **What is left out.** A client that needs over 2 s to come back is treated as one whose request is still on its way, though it had reached the cluster.
-That is a known issue, which `DurableWaitingTest.evenIfItsClientIsSlowToRepeatIt` shows.
+That was a known issue, which `DurableWaitingTest.evenIfItsClientIsSlowToRepeatIt` shows.
 
 **Cost.** A change of a connector with a `lossy` or a priority takes 2 s longer, in which the steps at those ports wait.
 

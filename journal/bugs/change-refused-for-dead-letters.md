@@ -18,3 +18,5 @@ One idle buffer.
 ## Tests
 
 `DeployTest.deadLettersAreKeptByAConnectorThatCanMakeNoMore`.
+
+**Area:** operations

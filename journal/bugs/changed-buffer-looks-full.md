@@ -8,3 +8,5 @@
 The sweep that weighs each new buffer once more saw the limit go, but did not count the places again. That also took the buffer off the list of those that wait for memory.
 
 **Fix.** The sweep reviews an end whose limit has changed, as paging does (`InheritedItemsTest`).
+
+**Area:** faithful

@@ -1,5 +1,7 @@
 # Items were dropped once their put port had been removed
 
+**Since then:** `evenWhereATokenCanGetIntoTheirBuffer` passes. What is left is a [limit on data of earlier releases](../../docs/limits.md#data-of-earlier-releases).
+
 An independent model tester of changes and moves found it in 0.2.0. A change removed a put port and kept its buffer's 20 items. A plain
 `undeploy`, or a second change, then dropped them (`faults/saved/closed_input_items_dropped.py`).
 
@@ -25,4 +27,4 @@ needs `--force` to be undeployed.
 
 If 0.2.0 made the change, and the connector's own tokens can get into the same buffer, its items still pass for tokens: nothing stored tells
 them apart. Counting what exceeds the initial tokens was set aside, since spouts and counters fill buffers by themselves.
-That is a known issue, which `TokensTest.evenWhereATokenCanGetIntoTheirBuffer` shows.
+That was a known issue, which `TokensTest.evenWhereATokenCanGetIntoTheirBuffer` shows.

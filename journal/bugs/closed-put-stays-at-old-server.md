@@ -11,3 +11,5 @@
 **Tests.** `test_closing_a_named_writer_resumes_if_the_server_cannot_withdraw`, and the script, which needs a build of 0.4.0.
 
 **Since 0.6.0** no server of 0.4.0 can run beside this release, so that path and its script are gone.
+
+**Area:** upgrades

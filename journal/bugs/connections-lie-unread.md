@@ -8,3 +8,5 @@
 - **Failed attempt.** A fixed 128 stopped a cold server's loop for 1.3 s with TLS handshakes.
 - **Cost.** A cycle can be longer by those handshakes. A starved server can still read a request late.
 - **Test.** `AcceptQuotaTest`, which counts one connection without the fix.
+
+**Area:** progress

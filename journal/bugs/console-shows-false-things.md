@@ -16,3 +16,5 @@
 
 **Tests.** `server/console/test/truth.test.js` and `failures.test.js`. The latter expected "down" and "stopped" from a server that was left
 alone, and now expects "out of reach".
+
+**Area:** operations

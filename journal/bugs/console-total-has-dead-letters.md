@@ -7,3 +7,5 @@
 **Fix.** It leaves out those of dead letters, which have their own card.
 
 **Test.** `truth.test.js`.
+
+**Area:** operations

@@ -6,3 +6,5 @@
   Requiring the catalog's leader would have been simpler, but steps do not need it, and its loss would then have taken those servers out of service.
 - **Cost.** While the catalog has no leader, each server without copies dials the copies of one shard.
 - **Test.** `OperatorTest.aServerWithoutCopiesIsNotReadyWhileItHearsNoLeader`.
+
+**Area:** operations

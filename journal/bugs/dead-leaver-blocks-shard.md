@@ -1,6 +1,6 @@
 # A shard waits for a dead server that was leaving it
 
-**Found by** a model developer, with the Raft simulator. It is a limit: a wait, and no loss.
+**Found by** a model developer, with the Raft simulator. It is open: a wait, and no loss.
 
 **How it shows.** Server d replaces c beside a and b. All have logged both lists of members, and only the leader a the new list alone. Then a and c fail.
 Servers b and d elect nobody. If a restarts, it stays behind its gate. `recover` ends the wait.
@@ -23,3 +23,5 @@ Skipping many terms at such a start was not built. It would spend the forgotten 
 Having members refuse their votes to a leaver was thought through, and not built. If only a and c hold the joint entry and a fails, c is the only server that can win.
 
 **Tests.** `DeadLeaverTest`, which shows both waits, and that each ends when the servers return or with `recover`.
+
+**Area:** progress

@@ -12,3 +12,5 @@ So it may serve the request, and rules nothing out. Ports answer too, since a hi
 **Cost.** Such a refusal takes one more round trip.
 
 **Test.** `TrueRefusalsTest.aLowPutIsNotRefusedForAFarHighItemThatHasBeenTaken`, and the seeds in `SimulationTest`.
+
+**Area:** delayed_or_refused

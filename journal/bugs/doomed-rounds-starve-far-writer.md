@@ -9,3 +9,5 @@
 Nothing is lost. It needs the same pattern in every cycle, and ends when the near client pauses. `TrueRefusalsTest` shows the failed round, in a test that is expected to fail. No script of 1,650 with steady delays showed the starving.
 
 A cure would keep the coordinator from planning past a dismissed request until the refusal is offered. That costs the later requests a round trip, which the bound does not have.
+
+**Area:** progress

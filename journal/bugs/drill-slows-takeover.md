@@ -5,3 +5,5 @@
 - **Fix.** A drill ends when its server takes a lead.
 - **Cost.** Such a server may be colder for the handover that it was drilling for.
 - **Test.** `DrillTest` shows that a drill stops when told to. No test shows the wait.
+
+**Area:** progress

@@ -1,5 +1,7 @@
 # A reader that polls eagerly gets almost nothing from a broadcast across sites
 
+**Since then:** [Loans](../loans.md) have replaced these rules, and the script passes with a round trip of 150 ms too.
+
 **Found by** an independent model tester of the core (`faults/progress/eager_poller_starves_broadcast.py`). Release 0.2.0 has it too.
 
 **How it showed.** `sync(in, x) sync(in, y)`, with the writer 40 ms from both readers. The put and the take at `x` wait all the time. `y` polls with a timeout of 15 ms, again
@@ -16,7 +18,7 @@ lets its ends go has changed. No request stays longer, and the checks of a share
 
 **Test.** `ChurnTest.anEagerPollerGetsItemsFromAFarBroadcast` fails without the fix. The first 900 seeds of `Rivalry` and 300 of `Churn` starve nobody even with the check of the time left taken out.
 
-## Still open: round trips of 100 ms or more
+## Left open then: round trips of 100 ms or more
 
 With `--shape tap --rtt-ms 150`, 20 of 83 takes got an item, but none did for 14 s. In the simulator a plain `sync` can starve likewise at 100 ms, with or without the fix.
 
@@ -28,4 +30,4 @@ it counts a planned step as service. So the port is seldom reserved, and its tak
 | End a `Lack` that names no end, and keep one while its end is held | 6 of 297 takes at 40 ms, before the fix above. Not tried with it. |
 | After a share has missed a request, let those at its port stay for the next round | In the simulator it doubled the items at 40 ms. At 100 ms gaps of 13 s were left, and at 150 ms a plain `sync` fell from 33 items to 5. Dropped. |
 
-**Test.** `ChurnTest.evenIfItsTakesKeepTheWriterInRoundsThatComeTooLate`, expected to fail.
+**Test.** `ChurnTest.evenIfItsTakesKeepTheWriterInRoundsThatComeTooLate`, then expected to fail.

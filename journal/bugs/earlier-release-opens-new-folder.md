@@ -5,3 +5,5 @@
 - **Fix.** The catalog's format is 2, and 1 is read as it is. A server rewrites that file before it starts any copy.
 - **Cost.** If the disk is full just then, the file keeps format 1 until the next save.
 - **Test.** `DataFolderTest`.
+
+**Area:** upgrades

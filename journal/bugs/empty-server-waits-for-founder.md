@@ -5,3 +5,5 @@
 - **Fix.** It fetches from each founder as that answers, and goes on with the first catalog that ends its doubt. Founding a cluster still takes all founders.
 - **Cost.** That catalog may be older than another founder's, as the one on a restarted server's own disk may be.
 - **Test.** `FoundingTest`, whose third founder never answers. It hangs without the fix.
+
+**Area:** progress

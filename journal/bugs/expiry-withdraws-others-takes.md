@@ -6,7 +6,7 @@
 
 **Cause.** If the holder was not known, all library workers were asked again. A library worker's saved takes were withdrawn too.
 
-**Fix.** Only a known holder's unsaved takes are. That undoes part of the rule, so two cases of `SilentWorkerTest` are now expected to fail. `WorkerWatch` still covers them at ordinary leases.
+**Fix.** Only a known holder's unsaved takes are. That undoes part of the rule, so two cases of `SilentWorkerTest` were expected to fail. `WorkerWatch` still covers them at ordinary leases.
 
 **Tests.** `SilentWorkerTest`; `expiry_passes_over_live_worker`, `expiry_refuses_beside_idle_worker`, `expiry_withdraws_live_saved_take`.
 

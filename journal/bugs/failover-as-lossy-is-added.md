@@ -11,3 +11,5 @@
 **Left.** A take that a failover erased before the change began. It had [no receipt](../unheard-takes.md).
 
 **Tests.** `ReceiptsTest.aChangeThatAddsALossySavesFromItsStart` and `ChangeUnderFaultsTest.aChangeThatAddsALossySavesTakesFromItsStart`.
+
+**Area:** delayed_or_refused

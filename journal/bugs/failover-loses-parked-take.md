@@ -13,3 +13,5 @@ Saving the request itself was rejected on paper: it would have to be merged with
 **Cost.** If such a client never returns, steps that rely on its absence wait for 10 s.
 
 **Test.** `SentAwayTest.aLossyWaitsForTheTakeOfARedirectedStream`, with `FAILOVER_WHILE_PARKED`.
+
+**Area:** delayed_or_refused

@@ -1,4 +1,4 @@
-# With 6,000 clients on four cores, puts wait tens of seconds after a kill (open)
+# With 6,000 clients on four cores, puts wait tens of seconds after a kill
 
 **Found by** an independent model check of earlier work ([client-failover](../client-failover.md#a-crowd-on-four-cores), `faults/progress/failover_many_clients.py`).
 

@@ -1,5 +1,7 @@
 # In a ring, a step waited for a site that it did not touch
 
+**Since then:** `aStepAlongTwoWiresWaitsForNoOther` passes, since rings are [meshes](../meshes.md). The detour in a ring that cannot be one is a [known issue](../../docs/known-issues.md#requests-that-wait-too-long-or-are-passed).
+
 **Found by** an independent model tester who tried to break [the fix for bystanding sites](bystanding-site-blocks-steps.md) (`faults/progress/far_bystander_slows_near_steps.py`).
 
 **How it showed.** Three sites send to each other. A put between two that are 2 ms apart took 354 ms if the third was 80 ms away, against 67 to 104 ms with 0.2.0.
@@ -29,4 +31,4 @@ goes on beyond it takes the long way to its last fragment. With 0.2.0 such steps
 for each step, or a link between any two of a region's shards, where the design has only neighbours talk.
 
 **Tests.** `RingTest.theOthersMayBeFarOrSilent` fails without the shortcuts, and `aFarPairDecidesItsOwnSteps` without the child's first try. `aShortcutStarvesNoStepOfTheChild` has the three seeds.
-`aStepAlongTwoWiresWaitsForNoOther` is expected to fail.
+`aStepAlongTwoWiresWaitsForNoOther` was expected to fail.

@@ -1,5 +1,7 @@
 # A fast clock let a younger saved writer go first
 
+**Since then:** [Logical time](../logical-time.md) has replaced the shared clock. All cases of the script pass, and so do those of the two bugs that the fix had caused.
+
 **Found by** an independent model tester of the core (`faults/progress/fast_clock_reorders_writers.py`).
 
 **How it showed.** A server restarted with its clock a minute ahead, and led again. Its saved put passed one on another shard that was 5 s older.
@@ -22,10 +24,10 @@ So a server whose clock is over 0.1 s from the shared time saves the difference,
 
 **Tests.** `SharedClockTest` has the rule. `RestoreTest.aServerWhoseTimeIsWrongTakesTheOthersAndSavesIt` has the exchange and the file. Only the script shows the order on servers.
 
-**Still open** (`--way all`). If every server is down at once, the time starts again from one server's clock. Should that have been set back behind the saved dates, each shard counts from its own latest, and the
+**Left open then** (`--way all`). If every server is down at once, the time starts again from one server's clock. Should that have been set back behind the saved dates, each shard counts from its own latest, and the
 order between shards is lost. That was so before, but now one such clock brings it to all shards if its server starts first, and to none otherwise.
 Saving an upper bound of the shared time would end it, but would make right clocks jump at each start. It was not tried, for lack of time.
 
-The fix also caused two open bugs, [in a cut-off site](fast-clock-spreads-in-cut-site.md) and [after a clock is corrected](old-clock-error-reorders-writers.md).
+The fix also caused two bugs, [in a cut-off site](fast-clock-spreads-in-cut-site.md) and [after a clock is corrected](old-clock-error-reorders-writers.md).
 
 **Ended in 0.4.0** by [logical time](../logical-time.md), which replaced the shared clock.

@@ -16,3 +16,5 @@ the step counts as aborted, as it would in the protocol.
 
 **Tests.** `ConclusionTest` cuts off each shard, or puts it to sleep, at every moment of four steps, and compares the ports' outcomes. It fails without the commits, and without
 the copies. `ChangeUnderFaultsTest.forceEndsAConnectorThatCannotDrain`.
+
+**Area:** operations

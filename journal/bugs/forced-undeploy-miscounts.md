@@ -11,3 +11,5 @@
 **Cost.** Three more calls to each shard, after the 10 s that such an undeploy has waited. Since those items now count, the kept values of takes go with them, as with any other.
 
 **Tests.** `ConclusionTest.everyDroppedItemIsCountedOnce`, at every moment of a step, and the two forced cases of `ChangeUnderFaultsTest`.
+
+**Area:** operations

@@ -21,3 +21,5 @@ earlier one, and up to 254 of 600 items were lost that way.
 |---|---|
 | Give every caller a relay. | Programs cancel what `toCompletableFuture` returns, and its documentation promises the future itself. |
 | Let the turn wait for each handler's stage. | The stage of `thenCompose` outlasts its handler. |
+
+**Area:** clients

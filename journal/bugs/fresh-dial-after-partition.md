@@ -6,3 +6,5 @@
   replaced.
 - **Cost.** A server that is over a second late with its headers gets a new connection.
 - **Test.** `test_redial.py` in the conformance suite, whose stand-in server goes silent on one connection. No real partition was tried.
+
+**Area:** clients

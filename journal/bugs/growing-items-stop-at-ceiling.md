@@ -21,3 +21,5 @@ so a limit of 1 MiB would allow gigabytes, and the pairing would still stop.
 **Checked** by a model that did not write it, by reading. Once the puts are acknowledged, no schedule both bounds and drains every connector. But only the disk forces a bound:
 the interface has `--max-bytes` hold writers back, and the ceiling at twice that is a choice. So a partial fix is left to try. Let a step that adds no item pass the ceiling, in a loop or not, until the disk's reserve.
 That should drain all three cases and still stop a loop that multiplies. Its cost is the one above: enlarged items could far exceed the limit.
+
+**Area:** progress

@@ -10,3 +10,5 @@ A deletion that was interrupted also left half a log, which cannot be compared w
 **Fix.** A copy is renamed before it is deleted, and that comes before the view is saved, also when the server stops.
 
 **Test.** `ScenarioTest.anInterruptedDeletionLeavesNoHalfCopyToRaiseAnAlarm`. Only seeds have shown the order of the two.
+
+**Area:** no_silent_loss

@@ -7,3 +7,5 @@
 **Fix.** A shard's report of ends names a halt, and `why` also asks a shard that its neighbours miss, if it has a leader.
 
 **Test.** `HaltsTest`.
+
+**Area:** operations

@@ -1,5 +1,7 @@
 # A future's handler hung on `allOf`
 
+**Since then:** [Plain futures](../plain-futures.md) have replaced these rules, and all cases of the script pass.
+
 This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 - **Found by** an independent model tester who tried to break [the first fix](future-waits-for-own-session.md): `faults/clients/handler_waits_for_all_of.py`.

@@ -22,3 +22,5 @@ It passes since, with a writer's futures as well.
 session's running handler needs the lock, as it did in 0.2.0.
 
 **Other clients.** Python's callbacks run on the network thread, where the library's waits raise an error. With asyncio and in TypeScript a handler awaits, and holds up no other.
+
+**Area:** clients

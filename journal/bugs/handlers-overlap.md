@@ -14,3 +14,5 @@ JVM's warning about `Unsafe`.
 **What it left.** [Waits between two sessions](handlers-of-two-sessions.md).
 
 **Test.** `CallersTest.soDoesOneOfABatchThatAnotherHandlerWaitsFor`, within one session and across two.
+
+**Area:** clients

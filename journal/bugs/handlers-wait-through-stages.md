@@ -1,5 +1,7 @@
 # Java handlers hung on each other's stages
 
+**Since then:** [Plain futures](../plain-futures.md) have replaced these rules, and the script passes with `--late` too.
+
 This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of [the fix for two sessions' handlers](handlers-of-two-sessions.md), which caused the second.
@@ -11,7 +13,7 @@ This is about the ordered futures of 0.3.0, which [plain futures](../plain-futur
 
 **Cost.** During such a wait, an answer reads up to 128 links with `Unsafe`. A stage that already runs on another thread also counts as held up by its answer's handler.
 
-**Still open** (`handlers_wait_through_all_of_stage --late`). If the stage after `allOf` begins before the other handler waits, nothing has noted the link. Release 0.2.0 hangs there too when the script is run against it, and also without `--late`.
+**Left open then** (`handlers_wait_through_all_of_stage --late`). If the stage after `allOf` begins before the other handler waits, nothing has noted the link. Release 0.2.0 hangs there too when the script is run against it, and also without `--late`.
 Attaching either handler with an `Async` method avoids it. Of two ways to close the rest, the first was tried and not kept:
 
 | Way | Why not |

@@ -13,3 +13,5 @@ Its take then crossed the redirect, and a `lossy` passed it. Reading showed thre
 Only a server that is slow or stopping goes ahead without them, after 250 or 500 ms, since the alternative is a failover.
 
 **Test.** `SentAwayTest.aLossyWaitsForTheTakeOfARedirectedStream`, with `OPENING_IN_HANDOVER` and `RETURN_IN_SECOND_HANDOVER`.
+
+**Area:** delayed_or_refused

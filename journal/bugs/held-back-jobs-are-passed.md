@@ -7,3 +7,5 @@
 **Cause.** A key's finished jobs wait while an earlier one has yet to leave by the other output. Their release stopped part way when the outlet was short of memory, and a job that finished later went first.
 
 **Fix.** The key keeps its turn until all are released, as it already did while they were read from disk. `KeyedTest` has the seed.
+
+**Area:** faithful

@@ -5,3 +5,5 @@ So the question whether the put had a step supposed any item in its place. At a 
 and the put was refused although its own item had a step. `sim/seeds polled 1428` found it.
 
 The question now sees the request's own item whenever its port is worth waiting for. `TrueRefusalsTest` has the case.
+
+**Area:** faithful

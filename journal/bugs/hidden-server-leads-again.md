@@ -1,4 +1,4 @@
-# A server that clients cannot reach gets its leads back (open)
+# A server that clients cannot reach gets its leads back
 
 **Found by** a model that searched this journal for admitted bugs ([slow servers](../slow-servers.md)).
 

@@ -4,3 +4,5 @@
 - **Cause.** Keys were compared as doubles, which is how partitions hash them.
 - **Fix.** The index still hashes the double, and a hit is compared by all its digits.
 - **Test.** `HistoryTest.aKeyIsFoundByAllItsDigits`.
+
+**Area:** operations

@@ -10,3 +10,5 @@ and the reason travels in frames, so a seed differs if the compiler acts between
 **Wrong guesses.** Identity hashes in a set that is iterated, and weak references. Seven runs each of 200 seeds showed no difference.
 
 **Fix.** `Expression` takes the words from CEL's error code if there are none (`ExpressionsTest.anErrorKeepsItsCauseHoweverOftenItRecurs`). A JVM flag would not have covered other ways of starting it.
+
+**Area:** operations

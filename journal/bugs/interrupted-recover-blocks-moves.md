@@ -11,3 +11,5 @@
 
 **Found beside it.** A server that returned after a `recover` could know only servers that had left the catalog. The leader hailed it only once it counted as away, a minute later.
 It now hails every silent member. Only seeds have shown that.
+
+**Area:** no_silent_loss

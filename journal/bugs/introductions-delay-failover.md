@@ -1,5 +1,7 @@
 # Introductions pushed a failover past 2 s
 
+**Since then:** A younger request still goes first if the election leaves no round trip, which is a [known issue](../../docs/known-issues.md#requests-that-wait-too-long-or-are-passed).
+
 **Found by** an independent model tester of the fixes for order (`faults/progress/introductions_delay_failover.py`). [Introductions](new-leader-passes-older-writers.md) caused it, and no release has it.
 
 **How it showed.** At round trips of 200 to 260 ms, 4 of 11 failovers after a pause took 2.01 to 2.40 s, for a step within one shard.
@@ -11,4 +13,4 @@ A shorter fixed limit was rejected: an election can take nearly all of the 2 s, 
 
 **Tests.** `OrderTest.aNewLeaderHasOnlyTheTimeThatItsElectionHasLeft` fails without the fix. `whichIsEnoughToHearOfAnOlderWriter` guards the order.
 
-**Cost, and still open.** After a slow election a younger request may pass an older one on another shard, as in 0.2.0: `OrderTest.evenIfTheElectionWasSlow`. The bound of 2 s was held to matter more.
+**Cost, and left open then.** After a slow election a younger request may pass an older one on another shard, as in 0.2.0: `OrderTest.evenIfTheElectionWasSlow`. The bound of 2 s was held to matter more.

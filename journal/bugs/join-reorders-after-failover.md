@@ -7,3 +7,5 @@ The store now keeps the input of each item that waits. An item that is grouped i
 A number on every item would also have served, but each put would have paid for it.
 
 `KeyedTest` runs that seed.
+
+**Area:** faithful

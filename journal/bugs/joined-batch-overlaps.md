@@ -13,3 +13,5 @@ This is about the ordered futures of 0.3.0, which [plain futures](../plain-futur
 An independent model tester found that a few such joins then waited 100 ms for the search, so a join that must wait now asks for one. That tester also found [a hang](joined-batch-under-lock.md).
 
 **Test.** `UnsharedFutureTest.alsoIfAHandlerJoinsThemOneAfterAnother`.
+
+**Area:** clients

@@ -1,5 +1,7 @@
 # A Java handler that joins a batch while it holds a lock hangs
 
+**Since then:** [Plain futures](../plain-futures.md) have replaced these rules, and the script passes.
+
 This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of [the fix for joined batches](joined-batch-overlaps.md). Release 0.2.0 hangs too. The code between the two did not, and lost items instead.
@@ -10,4 +12,4 @@ This is about the ordered futures of 0.3.0, which [plain futures](../plain-futur
 
 **Why it stays.** To let the second go is to have two handlers waiting for the lock, which they get in either order. That is the loss that the fix ended, and a hang is the lesser harm.
 
-**Test.** `faults/clients/joined_batch_under_lock.py` is expected to fail.
+**Test.** `faults/clients/joined_batch_under_lock.py` was expected to fail.

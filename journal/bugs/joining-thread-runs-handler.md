@@ -19,3 +19,5 @@ Handlers that waited for each other could hang for the same reason, since they r
 **Cost.** A wait that blocks, and an `Async` handler, each make a few more small objects.
 
 **Test.** `UnsharedFutureTest.handlersRunInOrderBeside`.
+
+**Area:** clients

@@ -1,5 +1,7 @@
 # A waiting join stalled two queues
 
+**Since then:** [Loans](../loans.md) have replaced these rules. Both cases of the script pass, and so does `evenIfTheJoinCrossesShards`.
+
 **Found by** an independent model tester of the fixes for starvation (`faults/progress/kept_buffer_stalls_its_reader.py`). [The fix for near steps](near-step-starves-behind-far-ones.md) caused it, and no release has it.
 
 **How it showed.** With no fault and no distance, one client passed items through two queues in turn while a take waited for an item of both. The queues fell from 65 items a second to 3,
@@ -25,9 +27,9 @@ made the next longer, since it counted as the other buffer's time away. A keep a
 (90% without lookouts). A step that does starve waits longer after three failed tries, and is not helped against rivals whose timeouts are too short to wait.
 
 **It reopens the starvation in part.** In `near_step_starves_behind_far_ones` the longest wait was 22 s, where the limit is 10 s and the first fix had 3.8 to 5.4 s. The script was not rerun without this change,
-and the cause is not traced: the simulator does not show it. Ordinary pace and timeouts matter more, so that case is `open` again.
+and the cause is not traced: the simulator does not show it. Ordinary pace and timeouts matter more, so that case was `open` again.
 
-**Still open.** If the join crosses shards, about half of the requests with a timeout of 0 are refused beside a ready buffer, and 2 of 54 with 200 ms. Before there were lookouts it was half, and 1 of 56.
+**Left open then.** If the join crosses shards, about half of the requests with a timeout of 0 are refused beside a ready buffer, and 2 of 54 with 200 ms. Before there were lookouts it was half, and 1 of 56.
 The likely cause is that the buffer is reserved or gathered for the older request. A last call that passed those reservations would let near pollers starve a far request.
 
-**Tests.** `WaitingJoinTest`, for both sides. Without the fix its workloads keep 3 to 8% of their pace, and 18 of 32 requests with 200 ms are refused. `evenIfTheJoinCrossesShards` is expected to fail.
+**Tests.** `WaitingJoinTest`, for both sides. Without the fix its workloads keep 3 to 8% of their pace, and 18 of 32 requests with 200 ms are refused. `evenIfTheJoinCrossesShards` was expected to fail.

@@ -8,3 +8,5 @@
 It has no outcome to lose. If its session was alive after all, that may be ended on its return, as after any erasure.
 
 **Test.** `BlankClientsTest.theNameOfAKilledProgramMakesWayAtAFullPort`.
+
+**Area:** isolation

@@ -1,5 +1,7 @@
 # A large put to a connector with a `lossy` stalled its neighbours' steps across shards
 
+**Since then:** Other connectors' frames no longer wait for such a flood (`InboxTest.aFloodAtALossyHoldsBackNoOtherConnectorsFramesOrRequests`).
+
 **Found by** an independent model tester of the inbox's fixes. Only the name of its script was kept, and `faults/isolation/large_put_at_lossy_stalls_frames.py` was written anew from that.
 [Letting frames follow such requests](lossy-passes-take-in-backlog.md) caused it. Commit 36974966 does not have it.
 
@@ -18,6 +20,6 @@ Now only requests that are older than the oldest frame count (`InboxTest.norIfAl
 **Set aside.** Undoing the cause would bring back the lost items. Following only requests at the `lossy`'s own port is not enough, since those wait behind their connector's large put.
 
 **Cost.** While frames wait in a backlog, they and the connectors with a `lossy` or a priority can take about half of the shard. Such a batch also scans the backlog.
-Frames still wait for the whole of a flood at such a connector, which is a known issue.
+Frames still wait for the whole of a flood at such a connector, which was a known issue.
 
 **Tests.** `InboxTest.aFrameDoesNotWaitForTheTurnOfALargeRequestThatItFollows`. `aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns` guards the cost, and `FairQueueTest` the orders.

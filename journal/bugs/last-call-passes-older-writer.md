@@ -1,5 +1,7 @@
 # The last call passes an older writer
 
+**Since then:** [Loans](../loans.md) have replaced these rules, and both cases of the script pass. A far writer whose vote is late can still be passed, which is a [known issue](../../docs/known-issues.md#requests-that-wait-too-long-or-are-passed).
+
 **Found by** an independent model tester who tried to break [the last call](short-timeouts-across-a-cut.md), which caused it (`faults/progress/last_call_passes_older_writer.py`).
 
 **How it shows.** Two writers and their reader share a shard, and a broadcast crosses a cut elsewhere in the region. 13 of 60 takes went to a put with a timeout of 0, though an older put waited.
@@ -42,7 +44,7 @@ The script now gives the far writer every other take.
 input's buffer (`DistanceTest.evenIfItsPutsAreBrief`), and `ChurnTest.aPutThatAFarRoundFindsLingeringLearnsItsOutcome` failed. The stay does not cover a request that no round has found yet.
 The stay brings it [no later partner](timeout-zero-meets-later-partner.md) now, but [lingering can](brief-requests-stall-priority.md).
 
-**Still open.** An answer is due 750 ms after the timeout, so a stay must end. It lasts 450 ms at the coordinator. At a reserved port it lasts 200 ms, since the share then holds the request for another
+**Left open then.** An answer is due 750 ms after the timeout, so a stay must end. It lasts 450 ms at the coordinator. At a reserved port it lasts 200 ms, since the share then holds the request for another
 round trip, and a longer stay would turn refusals into `unknown`. A writer that is farther away still starves: `ChurnTest.evenIfItsStepTakesLongerThanATakeMayStay`.
 
 ## A late vote
@@ -51,7 +53,7 @@ With loans, `--way far` failed once on an overloaded machine. It then passed 19 
 That run counted one overdue round and one aborted round, and no run that passed had either. The far writer's first vote had not come in time, so the coordinator gave the take to the near writer.
 
 That is the rule for [late votes](one-slow-vote-stalls-near-steps.md): a shard that does not answer counts as out of reach, and its writer keeps its place. Without the rule, one slow disk stops a reader's other writers.
-It stays, and the script is unchanged. `SlowVotesTest.aFarWriterKeepsItsTurnWhileItsServerStalls` shows it with a stall of 200 ms, and is expected to fail.
+It stays, and the script is unchanged. `SlowVotesTest.aFarWriterKeepsItsTurnWhileItsServerStalls` shows it with a stall of 200 ms, and was expected to fail.
 
 **Failed attempt.** A round kept its takes and its precedence for at least 500 ms, as if a handover had been announced. The far writer then kept its turn through that stall.
 But one silent leaf of a funnel stopped the other writers for 513 ms, where `FairnessTest` allows 100, and four more tests failed. It was undone.

@@ -1,6 +1,8 @@
 # A shard waited after an earlier catalog, and then the later one, were put back
 
-**Open.** One of its two causes, which could lose items, is fixed for the most part.
+**Since then:** [A cluster that may have lost something stops](../stop-and-ask.md), and `restored_catalog_deletes_copies --health` passes.
+
+**Open then.** One of its two causes, which could lose items, is fixed for the most part.
 
 **Found by** an independent model reviewer, in four runs of `faults/no_silent_loss/restored_catalog_deletes_copies.py --way grow`.
 
@@ -24,4 +26,4 @@ shard for a new server until each member has sent a heartbeat or counts as absen
 **What is left.** For the case that no server with a true copy has been heard by then, see [a later page](forgotten-shard-gets-namesake.md).
 The second cause needs a catalog that takes a shard's members from the shard's log, which is no small change and was not tried.
 
-**Tests.** `RestoreTest.aNewShardDoesNotTakeTheIdOfOneThatTheCatalogHasForgotten`. `restored_catalog_deletes_copies --health` is still expected to fail, whenever the earlier catalog moves a shard.
+**Tests.** `RestoreTest.aNewShardDoesNotTakeTheIdOfOneThatTheCatalogHasForgotten`. `restored_catalog_deletes_copies --health` was still expected to fail, whenever the earlier catalog moves a shard.

@@ -11,3 +11,5 @@
 **Test.** `ChurnTest.aPutThatAFarRoundFindsLingeringLearnsItsOutcome` fails without the fix.
 
 **Cost.** Such a request may hear `unknown` 500 ms after its timeout, which is within the API's 750 ms.
+
+**Area:** progress

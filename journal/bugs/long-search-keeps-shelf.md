@@ -1,5 +1,7 @@
 # A long search held up another connector through the shelf
 
+**Since then:** [One plan for memory](../one-plan-for-memory.md) has replaced the shelves. That long searches wait while the pool `work` is short is among the [limits](../../docs/limits.md#memory).
+
 **Found by** an independent model tester of the core. A cheap step with 3 MB of results waited 11 to 16 s for another connector's search. The shelves of
 [stored-item-fans-kill-servers](stored-item-fans-kill-servers.md) caused it; 0.2.0 does not have it.
 
@@ -10,8 +12,8 @@
 The common shelf was later raised to the largest step that the heap allows, which is up to 5 MB more with heaps of 0.7 to 1 GB. So no step that may fire waits for a single long search
 because of what it gives to its ends (`ShelvesTest`).
 
-**Still open.** A search waits if its results do not fit beside the others': with a heap of 512 MB, when it and a long one each hold over 32 MB on the way, or when it and two long ones hold 20 MB each.
-`ShelvesTest.noSearchWaitsForALongOne` is expected to fail.
+**Left open then.** A search waits if its results do not fit beside the others': with a heap of 512 MB, when it and a long one each hold over 32 MB on the way, or when it and two long ones hold 20 MB each.
+`ShelvesTest.noSearchWaitsForALongOne` was expected to fail.
 
 - Any number of connectors may each hold 64 MiB, so no shelf is large enough. One of two searches that do not fit together must give up its results or wait.
 - Starting the long one again each time would never let it end beside a steady neighbour. Doubling the time for which it is spared would, but its last try keeps the neighbour waiting as long as now.

@@ -7,3 +7,5 @@
 **Fix.** Both accept 48 KiB, and a token over 32 KiB is not issued. The message names the limit.
 
 **Test.** `CredentialsTest.theLongestTokenThatIsIssuedWorksOverGrpcAndHttp`.
+
+**Area:** security

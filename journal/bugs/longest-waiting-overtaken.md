@@ -1,5 +1,7 @@
 # Younger writers and readers passed older ones
 
+**Since then:** Readers keep their order along a chain of routers too (`OrderTest.soAreThoseBehindAChainOfRouters`).
+
 **Found by** two independent model testers, of the language and of steps across cuts (`faults/progress/longest_waiting_overtaken.py`). The third case was found by `StarvationTest`.
 
 | How it showed | Cause | Fix |
@@ -13,7 +15,7 @@ passes wide routers, and an output that it cannot see the end of takes its turn.
 
 **Cost.** A port whose first client is blocked may be searched twice for a step.
 
-**Still open.** Readers behind a chain of over 30 two-way routers are served in turn, and not by age, since the walk still ends after 64 wires. An independent model reviewer showed that on a real server
-with 40, and `OrderTest.evenIfTheChainIsLong` is expected to fail. A longer walk was not tried. Each router keeps the sinks behind it, so without a bound a chain's memory would grow with the square of its length.
+**Left open then.** Readers behind a chain of over 30 two-way routers are served in turn, and not by age, since the walk still ends after 64 wires. An independent model reviewer showed that on a real server
+with 40, and `OrderTest.evenIfTheChainIsLong` was expected to fail. A longer walk was not tried. Each router keeps the sinks behind it, so without a bound a chain's memory would grow with the square of its length.
 
 **Test.** `OrderTest`. The cases of all three rows fail without their fixes.

@@ -10,3 +10,5 @@ without taking that back. The other ends stayed blocked until their own ports ch
 **Fix.** Whenever the pieces are chosen anew, those that were in the view take back what they left, also if they are gone.
 
 **Test.** `RingTest.aStepLeftToAChildIsTakenBackWhenItsShortcutIsLost` fails without the fix.
+
+**Area:** progress

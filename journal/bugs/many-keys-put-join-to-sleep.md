@@ -1,4 +1,4 @@
-# A `join` with very many groups slept on a smaller heap (open)
+# A `join` with very many groups slept on a smaller heap
 
 **Found by** the model that made [such parts sleep](tiny-items-crash-smaller-heap.md). With 900,000 open groups and heaps of 256 MB, every put got 429 (`many_keys_crash_smaller_heap --awake`).
 

@@ -10,3 +10,5 @@
 **Fix.** A writing half that hears a credit from behind says where it stands, once.
 
 **Test.** `SplitBufferTest.aReadingHalfThatIsMadeAfreshOnALinkThatIsUpGetsTheLaterItems`.
+
+**Area:** no_silent_loss

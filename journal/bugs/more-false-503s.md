@@ -1,6 +1,8 @@
 # Two more fresh requests get 503
 
-**Found by** an independent model tester of stale requests. Both are open. The answer is `unknown`, and a repeat works. The ways below were worked out from the code, and none was built.
+**Since then:** [Requests carry their generation](../requests-carry-generations.md) in place of a date, and the scripts pass.
+
+**Found by** an independent model tester of stale requests. Both stayed open. The answer is `unknown`, and a repeat works. The ways below were worked out from the code, and none was built.
 
 ## A new name that waits while its port loses tombstones
 

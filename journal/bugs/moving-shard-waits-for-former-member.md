@@ -9,3 +9,5 @@
 **Fix.** While a shard moves and has no leader, a log that names a server which is neither a copy nor a joiner is outdated.
 
 **Test.** `CensusTest.soDoesOneThatNamesAFormerCopyOfAShardThatIsMoving`.
+
+**Area:** no_silent_loss

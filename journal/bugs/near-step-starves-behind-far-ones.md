@@ -1,5 +1,7 @@
 # A near put starved behind rivals with far readers
 
+**Since then:** [Loans](../loans.md) have replaced these rules, and the script passes. How long a step waits for its partners is the connector's [patience](../patience.md).
+
 **Found by** an independent model tester of the core (`faults/progress/near_step_starves_behind_far_ones.py`). 0.2.0 has it.
 
 **How it showed.** With no fault, a put into two near `fifo1`s waited until the run's end, while a rival at each was served hundreds of times. The readers were 300 ms away.
@@ -10,7 +12,7 @@ and for a region on one shard, which never gathered.
 
 **Fix.** `Lookouts`. If an attempt has missed only ends at which rivals have passed the request, those stay reserved, and the next attempt begins when they are back. A buffer that is back is kept
 only while the missing ones have been away less than 1.5 times as long as it was. So a slow reader never sets a quick buffer's pace.
-We thought that a rival would lose about one of its own turns. [That was wrong](kept-buffer-stalls-its-reader.md), and keeps are now limited further. With that the script fails again, with a wait of 22 s, and its case is `open`. The result below is from before.
+We thought that a rival would lose about one of its own turns. [That was wrong](kept-buffer-stalls-its-reader.md), and keeps are now limited further. With that the script fails again, with a wait of 22 s, and its case was `open`. The result below is from before.
 
 | Design | Verdict |
 |---|---|
@@ -24,8 +26,8 @@ We thought that a rival would lose about one of its own turns. [That was wrong](
 **Cost.** A rival can wait 1 s longer at a contested buffer, also for a step that then does not fire. An idle spell counts as time away, so this can delay a buffer's first item after one.
 A region with two buffers and four ends, in a connector with several parts, looks for starved requests every 50 ms while it is active.
 
-**Still open.** A buffer is kept for 1 s and awaited for 3 s at most, so that a step that cannot fire stops nobody for long. Buffers whose turn takes over 2 s may therefore never meet.
+**Left open then.** A buffer is kept for 1 s and awaited for 3 s at most, so that a step that cannot fire stops nobody for long. Buffers whose turn takes over 2 s may therefore never meet.
 Longer bounds would need a measure of the way to the far reader or writer, to tell distance from a slow client.
 
 **Tests.** `NearStepsTest.aNearRequestWaitsForAFewRoundTrips` fails without the fix in all four shapes with buffers. `aBufferWithASlowReaderDoesNotSetThePaceOfTheOther` fails if a buffer is kept whatever
-the others' absence. `evenIfRoomTakesSecondsToComeBack` is expected to fail.
+the others' absence. `evenIfRoomTakesSecondsToComeBack` was expected to fail.

@@ -1,5 +1,7 @@
 # A new leader passed older writers
 
+**Since then:** All cases of the script pass.
+
 **Found by** an independent model tester of the core (`faults/progress/new_leader_passes_older_writers.py`). 0.2.0 has it too.
 
 **How it showed.** Writers had waited for seconds on healthy servers. The reader's leader was killed, and a take that came meanwhile got the item of a younger writer on its own shard: 8 of 8 takes.
@@ -26,5 +28,5 @@ writer waits there. The requests now come 300 ms later, and still have 10 ms. Th
 
 **Cost.** A region that spans shards makes its first step after two or three round trips, or more in a deep tree, 300 ms if a neighbour is down, and 700 ms at most, or [less after a slow election](introductions-delay-failover.md). The peer protocol has a new message.
 
-**Still open** (`--fault change`). A change ends the requests at ports that save none, and their repeats race. A part cannot wait for a repeat of which it knows nothing. It showed in 1 of 8 steps.
+**Left open then** (`--fault change`). A change ends the requests at ports that save none, and their repeats race. A part cannot wait for a repeat of which it knows nothing. It showed in 1 of 8 steps.
 In 0.4.0 that ended, since [a change passes on each client's first request](../change-keeps-ports-open.md). That holds [only over HTTP](dead-client-outlives-change.md).

@@ -25,3 +25,5 @@ request is a late copy that must not fire. In another it is new, and other names
 
 This concerns only ports that erased names before `upgrade --finish`. With exact pages, a new name's chance is their number in 2^64. It is larger only where pages became filters: at level 1, or past
 half a million names for each 100 MB. It no longer grows, and `undeploy --forget` ends it. `FormerNamesTest.aFilterCannotTellAllOtherKeysFromItsOwn` shows it.
+
+**Area:** exactly_once

@@ -1,5 +1,7 @@
 # A backup from a history that 0.2.0 gave up seemed to match the leader's log
 
+**Since then:** [Marks](../marks.md) have replaced the dates. What is left of it is a [limit on data of earlier releases](../../docs/limits.md#data-of-earlier-releases).
+
 **Found by** an independent model tester of the operator's tools (`faults/upgrades/old_abandoned_backup_diverges.py`).
 
 **How it showed.** Under 0.2.0 a cluster was put back from Tuesday to Monday, and went on. After the upgrade one server got its Tuesday backup, caught up, led, and served Tuesday's items. `status` was healthy.
@@ -18,7 +20,7 @@ The tester proposed to do this only for a folder that looks put back. A disk tha
 **Cost.** An innocent backup from before the upgrade also takes a whole copy from the leader, and logs an error. So does a copy that restarts when only the other two have logged the upgrade.
 The old records stay in `damaged`. Each server fetches the whole catalog once after the upgrade.
 
-**Still open** (`--when upgrade`). If the Tuesday backup is in place at the upgrade itself, no log has a date, and their numbers cannot show which is the odd one. The same holds while only one other copy is dated or in reach. Three ways were considered.
+**Left open then** (`--when upgrade`). If the Tuesday backup is in place at the upgrade itself, no log has a date, and their numbers cannot show which is the odd one. The same holds while only one other copy is dated or in reach. Three ways were considered.
 Letting every follower take the leader's records makes the copies agree, but on Tuesday if that copy leads, and would leave each shard with one copy during every upgrade. The first attempt did a part of that, and had to be taken back.
 Comparing checksums of the logs' entries needs an index that all still have, which snapshots do not leave.
 Letting two folders that do not look put back outvote one that does could work. But the mark is cleared when the catalog answers, which may be before the shard's copies have compared their logs, so each copy would need one of its own.

@@ -9,3 +9,5 @@ and such a port keeps its clients' marks. So where the conversion finds one, all
 Keeping the old matching had been put at 900 lines, but it is today's with less evidence: no places in circuits, and half the views of the surroundings. `Succession.asInRelease02` leaves those out.
 
 **Tests.** `ConversionTest.tokensCountAsItemsIfAPutPortIsGone` and `itemsGoWhereTheEarlierReleaseMeantThemTo`.
+
+**Area:** upgrades

@@ -9,3 +9,5 @@
 **Not chosen.** With a lease for each gap, any reader that skips a seq would stop a broadcast for 10 s.
 
 **Since 0.6.0** no step waits for a gap, since a take behind one has no [receipt](../stay-and-receipts.md) (`ReceiptsTest.aTakeBehindAGapHasNoReceiptAndHoldsNoStep`).
+
+**Area:** progress

@@ -9,3 +9,5 @@
 **Fix.** A copy stops if it knows of a commit that no log has, all the servers that it was started with have answered, and the rest say that they run no copy. It goes on asking, as after any stop.
 
 **Tests.** The script `gate-old-log-names-a-leaver.txt`.
+
+**Area:** progress

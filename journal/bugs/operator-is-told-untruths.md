@@ -9,3 +9,5 @@
 | `collect` to a full disk said that 1 item was kept, of 3. | It counted those that it had read. | It gives no number. | `StoppedTakesTest.collectStatesNoNumberOfItemsThatItHasNotCounted` |
 | `drain --undo` said that a removed server takes copies again. | It did not look at the state. | It is refused, and so is `drain`. | `OperatorTest.aServerComesBackThoughAllThatItKnewHaveBeenReplaced` |
 | `up` counted a removed server as ready. | It counted the layout. | It leaves those out, also from the addresses. | `LocalClusterTest.aServerCanBeAddedAndAnotherDrainedAndRemoved` |
+
+**Area:** operations

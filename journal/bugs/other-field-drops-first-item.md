@@ -8,6 +8,6 @@
 
 **Cause.** A [new rule](unparsed-first-item-wedges-cell.md) set a first item aside if a reader could not parse it, and a put that suited the readers could not be added. The two failures could concern different fields.
 
-**Fix.** The rule is undone, and its bug is open again. Matching the fields was rejected on paper: a good `"-"` before a bad `1` still looks like a bad `"x"` before a good `1`.
+**Fix.** The rule is undone, and its bug was open again. Matching the fields was rejected on paper: a good `"-"` before a bad `1` still looks like a bad `"x"` before a good `1`.
 
 **Test.** `BlameTest.aFirstItemOutlastsBadPuts`, and `other_field_drops_first_item`.

@@ -9,3 +9,5 @@
 **Fix.** It answers UNCERTAIN, as every overtaken call does. A refusal would be untrue too: `--reuse` has taken effect by then.
 
 **Test.** `ScenarioTest.aDeployThatAForcedUndeployOvertakesIsNotDenied`.
+
+**Area:** all_or_nothing

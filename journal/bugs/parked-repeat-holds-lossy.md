@@ -10,3 +10,5 @@ It compared the note with the client's requests only when that client opened a s
 That alone broke seed 5457, whose reader repeated all its takes and was still awaited, since it had no ticket. [Any session's last repeat](proxy-reset-passes-priority.md) now ends the wait.
 
 **Test.** `SentAwayTest.ofParkedTakesOnlyThoseAreAwaitedThatTheOldPartHasNotSaved`.
+
+**Area:** progress

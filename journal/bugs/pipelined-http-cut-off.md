@@ -7,3 +7,5 @@
 **Fix.** The codec has no such limit. The size of one read bounds it.
 
 **Test.** `HttpPoolsTest.anyNumberOfPipelinedRequestsIsAnswered`.
+
+**Area:** clients

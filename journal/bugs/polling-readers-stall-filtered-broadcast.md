@@ -1,5 +1,7 @@
 # Polling subscribers stall a filtered broadcast
 
+**Since then:** [Loans](../loans.md) have replaced these rules, and the script passes. What was left has [a page of its own](takes-spoil-branching-lossy.md).
+
 **Found by** an independent model tester who tried to break [the second looks](lossy-misses-earlier-take.md) (`faults/progress/polling_readers_stall_filtered_broadcast.py`).
 
 **How it shows.** 20 subscribers, each behind a `lossy` and a `filter` and 20 ms away, take with timeouts of 250 ms. 2 to 4 puts complete in 25 s, against about 70 with 0.2.0 or without the filters.
@@ -24,7 +26,7 @@ without the take, another rule may give an item that the filter drops, which rul
 **Cost.** The script completes 73 puts, none in over 0.6 s. A refusal may come 200 ms late. A plain broadcast to busy readers is no faster:
 it needs a second look whatever its takes are bound by.
 
-**Still open.** All 17 seeds have a `lossy` that leads to a router or to two take ports. No one fragment can settle such a loss, so a step
+**Left open then.** All 17 seeds have a `lossy` that leads to a router or to two take ports. No one fragment can settle such a loss, so a step
 commits only if no take comes or goes for about two round trips. Lingering took these from 41 seeds to 17. `StarvationTest.notEvenIfALossyBranches` shows it.
 
 **A later attempt, which failed.** Two of the seeds were traced. Every round falls short at its first vote: the take that it planned on has expired, or a take has come to a port that it

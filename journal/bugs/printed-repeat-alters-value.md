@@ -6,3 +6,5 @@
 - **Fix.** `Shell.quote` writes them with `printf`.
 - **Cost.** None.
 - **Test.** `ShellTest`.
+
+**Area:** exactly_once

@@ -9,3 +9,5 @@
 **Fix.** A promise stands in for the third copy only while the partner's latest answer lacks no records.
 
 **Tests.** `CensusTest.aPromiseStandsInForNobodyOnceItsPartnerHasLostItsDisk`.
+
+**Area:** saved

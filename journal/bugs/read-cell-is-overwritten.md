@@ -9,3 +9,5 @@
 **Fix.** Such an equation belongs to its left side. Deployed connectors keep their meaning.
 
 **Test.** `RuleSolverTest.aCellThatAnEquationOnlyReadsKeepsItsContent`.
+
+**Area:** faithful

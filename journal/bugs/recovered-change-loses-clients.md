@@ -9,3 +9,5 @@
 **Fix.** Each new part has its own definition, so its shard says which ends are its ports, and which of them save requests (`PartPorts`). If release 0.4.0 leads that shard, the change waits for its upgrade.
 
 **Tests.** `RestoreTest.aChangeWhoseDefinitionIsLostStillPassesItsClientsOn`. No script hits that moment on real servers.
+
+**Area:** no_silent_loss

@@ -16,3 +16,5 @@
 - **Cost.** Across a cut, a verdict beside a gap can take 2 s.
 - **Tests.** `TrueRefusalsTest.aLossyRefusesNoPutWhileItsPartnerLacksARequest`, `TinyLimitsTest.noPutIsRefusedBeforeTheConnectorIsAtItsLimit`, and the seeds in `SimulationTest`.
 - **Rejected.** Counting a region with a gap as unsettled. That also stops the shelving of expired requests, and shelving makes gaps.
+
+**Area:** delayed_or_refused

@@ -5,3 +5,5 @@
 - **Fix.** `keptAt` is saved when the move has ended, or with the new layout if the connector is gathered.
 - **Cost.** A move that answers 503 and is not repeated may finish without keeping the connector there.
 - **Test.** `OperatorTest.twoDrainsDoNotCountOnOneSpareMachineAndAMoveKeepsNothingBeforeItEnds`.
+
+**Area:** all_or_nothing

@@ -7,3 +7,5 @@
 - **Fix.** That wait is skipped for the last promise's partner, until another copy is heard. It only decides when a promise is made, so safety does not depend on it.
 - **Cost.** None. A crash before the next heartbeat's promise is lodged still waits for the third copy.
 - **Test.** `PairingTest.aPairThatOneHasJustRejoinedPromisesAgainAtOnce`, which finds no leader without the fix.
+
+**Area:** progress

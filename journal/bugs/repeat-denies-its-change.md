@@ -12,3 +12,5 @@ A leader of 0.4.0 skips the field and answers as before. Comparing the connector
 
 **Tests.** `DeposedCallsTest` crashes the leader after each write of twelve kinds of call; its deploy, change and move failed without the fix. No test crashes a leader in
 `restore --abandon` or `upgrade --finish`.
+
+**Area:** all_or_nothing

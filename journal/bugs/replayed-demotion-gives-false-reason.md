@@ -7,3 +7,5 @@
 **Fix.** It waits only while the catalog has the server as demoted.
 
 **How it was found.** By an independent model tester of the commands. `DemotionTest.aDemotionThatIsRepeatedAfterItsUndoGetsItsFirstAnswer` shows it.
+
+**Area:** operations

@@ -1,5 +1,7 @@
 # A fresh request got 503 as its connector moved
 
+**Since then:** [Requests carry their generation](../requests-carry-generations.md) in place of a date, and all cases of `fresh_request_is_superseded` pass.
+
 **Found by** a run of `faults/exactly_once/request_in_move_is_superseded.py`, in which 1 of 1,500 puts failed, and by a model developer (`faults/exactly_once/new_name_is_superseded.py`).
 
 **How it showed.** The first did not repeat in four runs. With a new name's put every 2 ms across twelve moves, at ports that had lost tombstones, 1 of 4,381 failed.
@@ -18,7 +20,7 @@ versions of the catalog that it heard of (`Whereabouts`). The same run then fail
 
 **Tests.** `GenerationsTest.aNewNameIsAskedForAgainInAGenerationThatOtherCopiesCanDate`, `ForwardingTest.soDoesACopyOfAShardThatThePortLeft…`, `WhereaboutsTest`.
 
-**Still open.** No copy can vouch if all have restarted since the request came (`fresh_request_is_superseded --fault all --servers 5`). Nor can a shard that has given up the
+**Left open then.** No copy can vouch if all have restarted since the request came (`fresh_request_is_superseded --fault all --servers 5`). Nor can a shard that has given up the
 port, once 4,096 later generations have followed there (`GenerationsTest.aShardThatAPortHasLeft…`). The answer is `unknown`, and a repeat works.
 
 For a server that knew nothing of the shard, a restart of all copies after an old `resume` looks like a new `resume` and then that restart. So a fix must tell servers something beforehand.

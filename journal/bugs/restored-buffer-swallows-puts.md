@@ -10,7 +10,7 @@ That breaks promises 2 and 3, for puts that came after the restore.
 
 **Fix.** The saved credit is undone, with its effect in format 4. A new leader has no places until it has heard the reading half.
 
-**Cost.** The wait that the saved credit had mended is back, and is a known issue.
+**Cost.** The wait that the saved credit had mended is back, and was a known issue.
 
 **Tests.** `SplitBufferTest.oneFromABackupAcknowledgesNoPutThatItCannotDeliver`; `faults/no_silent_loss/restored_buffer_swallows_puts.py`, also with `--end out` and `--way overfill`.
 

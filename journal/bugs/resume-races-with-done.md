@@ -11,3 +11,5 @@
 **Cost.** One more read in that case.
 
 **Test.** `ForwardingTest.resumeReadsAgainIfADoneTakesItsPageAway`.
+
+**Area:** exactly_once

@@ -1,5 +1,7 @@
 # Requests of a resumed or erased name failed at a failover
 
+**Since then:** [Requests carry their generation](../requests-carry-generations.md) in place of a date, and all cases of `fresh_request_is_superseded` pass.
+
 **Found by** independent model testers who tried to break [the generations](put-fires-after-resume.md) (`faults/exactly_once/reused_name_fails_at_failover.py`,
 `faults/exactly_once/fresh_request_is_superseded.py`).
 
@@ -29,6 +31,6 @@ At first only the shards that the request had been sent to were asked, and the d
 
 **Tests.** `GenerationsTest.aCopyThatRanOnKnowsWhatARestartedLeaderDoubts` and `aNewNameGetsPastLostTombstones…`, `ForwardingTest.aCopyThatHeldTheGenerationFirst…`, `AppendsTest`.
 
-**Still open** (`fresh_request_is_superseded --fault all --servers 5`). If every copy restarts after the request came, no clock that saw the generation ran through
+**Left open then** (`fresh_request_is_superseded --fault all --servers 5`). If every copy restarts after the request came, no clock that saw the generation ran through
 the outage. The request gets 503, and its repeat works. A saved time of day would help, but a jump of the clock could then double an item. Telling every server of
 every shard's progress would help too, and was not built. By reading, a change within one shard also dates anew a generation that 4,096 later ones have followed.

@@ -11,3 +11,5 @@
 **Wrong guess.** The stack always showed an expression, so a value that doubles or an unpriced function was suspected. The value was 1 throughout.
 
 **Test.** `InnerStepsTest.evenIfEachTurnCrossesALimit`.
+
+**Area:** isolation

@@ -1,5 +1,7 @@
 # At some timings, steady rivals starved a step
 
+**Since then:** [Loans](../loans.md) have replaced these rules, and `evenIfOnePartnerComesSeldomAndTheOtherIsInFarRounds` passes.
+
 **Found by** a model fixer who ran `StarvationTest` on seeds 1 to 3,999 instead of the usual 150, to check [shortcuts](far-bystander-slows-near-steps.md). It has been seen only in the simulator.
 
 **How it showed.** With no faults, one patient writer waited for 5 s or more, in some runs until the end, while its rivals were served. Of the first 10,000 seeds at least 22 failed. Most were then traced.
@@ -17,9 +19,9 @@
 
 **Failed attempt.** Lifting an end's pause only if the gathering fragment itself used the end. That cured 833, 1785, 2105 and 3554, but 399, 1384 and 2738 failed instead.
 
-**Still open.** Seed 4099 passed with these fixes, and failed again, with 7 s, when another change moved its timing. One partner comes every 340 ms, and the other is in a child's rounds of 150 ms.
+**Left open then.** Seed 4099 passed with these fixes, and failed again, with 7 s, when another change moved its timing. One partner comes every 340 ms, and the other is in a child's rounds of 150 ms.
 An attempt lasts 138 ms, since it goes by the step's own votes, and a lookout awaits only one port. So it succeeds only now and then. `evenIfOnePartnerComesSeldomAndTheOtherIsInFarRounds` runs that seed
-for three minutes, in which the longest wait is 18 s, and is expected to fail.
+for three minutes, in which the longest wait is 18 s, and was expected to fail.
 
 **Seeds that are not enabled.** Of the first 8,000, only 2915 and 6633 failed with these fixes alone, and beyond those 8890 is known. Their step needs two writers that pause, and never wait at the same time.
 On one shard it does not fire once, so there the test asks for more than is promised.
@@ -27,3 +29,5 @@ On one shard it does not fire once, so there the test asks for more than is prom
 **Cost.** More steps are gathered, so rivals wait for an attempt more often, and a root decides a few more steps that a child could have. A root builds an automaton for each child behind which it has gathered.
 
 **Test.** `StarvationTest.aStepThatNeedsBusyEndsIsServedAtRareTimings`. It replaces a test that skipped itself, and keeps that one's three seeds and its limit.
+
+**Area:** progress

@@ -12,3 +12,5 @@ The same tester noted that a node of main's signature has no port of its own if 
 
 **Tests.** `LanguageTest.setsYieldTheirAssignments` and `aMembershipInBracketsHidesAnOuterNameFromEarlierClauses`.
 A row of that test listed 3 twice by chance, as `7/2` and `7%4`, and now has `7%5`.
+
+**Area:** faithful

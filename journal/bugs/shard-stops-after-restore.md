@@ -12,3 +12,5 @@ The copy read past the restore in its log without noticing it, or had not got th
 **What is left.** A shard that was made after the restore has no such version. It can still be stopped if a restored part moves there while a neighbour's copy has yet to hear of the restore.
 
 **Test.** `ScenarioTest.whatACopyKnewBeforeARestoreStopsNoShard`.
+
+**Area:** no_silent_loss

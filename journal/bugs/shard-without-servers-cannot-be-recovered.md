@@ -9,3 +9,5 @@
 - **Cost.** A `durability: site` shard that is recovered at another site becomes an ordinary one. The catalog cannot record its own move, so for that one an old id
   must still be started with an empty folder. The refusal says so.
 - **Test.** `OperatorTest.aShardThatHasLostAllItsServersStartsEmptyOnAnother`, and `CrashTest` for the question. The rule about two questions has no test.
+
+**Area:** no_silent_loss

@@ -18,3 +18,5 @@ It says when a request that has timed out is refused beside an end that a fault 
 It lets no `lossy` lose and no low put pass, since a step needs every reason to be certain at its home (`Needs`).
 
 Answering `unknown` there was rejected on paper. That withdraws a take just as a refusal does, so it saves no item. And the client could not go on to its next seq for as long as the fault or the limit lasted.
+
+**Area:** delayed_or_refused

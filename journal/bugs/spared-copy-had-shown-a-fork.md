@@ -9,3 +9,5 @@
 **Fix.** A copy keeps each other's latest answer for as long as it asks, and spares nobody while those show a fork or a second bad disk.
 
 **Tests.** The script `five-bad-disk-answers-last.txt`.
+
+**Area:** no_silent_loss

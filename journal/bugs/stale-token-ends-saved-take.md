@@ -15,3 +15,5 @@ Its client is then awaited for 10 s, as after an expiry.
 **Test.** `LatestTokenTest` and `stale_token_ends_saved_take`.
 
 **Since 0.6.0** no server of 0.4.0 can run beside this release, so that path and its script are gone.
+
+**Area:** delayed_or_refused

@@ -1,5 +1,7 @@
 # Takes that began together passed an older writer
 
+**Since then:** `soDoTheyIfALossyLosesInSomeOfTheirSteps` passes.
+
 **Found by** the audit of unreleased work, as its finding 29 (`faults/progress/takes_at_once_pass_older_writer.py`, and the audit's probe `oldest_writer_of_a_tree`).
 
 **How it showed.** Seven puts wait behind a tree of mergers on several servers. Takes that came one by one got them oldest first. One reader's seven takes at once got
@@ -22,4 +24,4 @@ Rounds of the same turn are decided together, and their steps happen in the orde
 precedence. Steps that rely on the same port share their rounds and keep their order, but not against steps that do not.
 
 **Tests.** `OrderTest.takesThatComeAtOnceGetTheOldestFirst` and `anOlderWriterWhoseVoteIsLateIsPassedOver` fail without the fix. `aFarWriterThatNeverWaitsSlowsNoOther`
-guards the cost. `soDoTheyIfALossyLosesInSomeOfTheirSteps` is expected to fail.
+guards the cost. `soDoTheyIfALossyLosesInSomeOfTheirSteps` was expected to fail.

@@ -27,3 +27,5 @@ Neither needs a new message.
 | Hold the ports still, and queue requests and cancels until the decision | Not built. A request would then not be saved within a commit, and its partner could time out beside it. Arrivals need not be stopped, since each spoils only one try. |
 
 **Open.** A close cannot be put off, since nobody would hear of the item. `SpoiltAbsenceTest.norIfTheirConnectionsClose` is expected to fail.
+
+**Area:** progress

@@ -9,4 +9,4 @@
 **No forecast is right for both.** With texts and numbers swapped, this is `bad_items_fill_keyed_buffer --bad jobs`, whose results must go. Without the forecast, [that wedge](bad-items-fill-keyed-buffer.md) would return.
 The letter is the lesser harm, since `dead retry` returns it.
 
-**Test.** `text_id_condemns_results`, which is expected to fail.
+**Test.** `text_id_condemns_results`, which was expected to fail.

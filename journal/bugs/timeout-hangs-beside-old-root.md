@@ -9,3 +9,5 @@
 **What remains.** For that long, it may miss a far partner. That is from reading: one try with a merger did not show it. A root that said whether it judges would narrow that to roots of 0.4.0.
 
 **Since 0.6.0** no server runs beside 0.4.0, so the holder's verdict and its test are gone, and nothing remains.
+
+**Area:** upgrades

@@ -1,5 +1,7 @@
 # A take with a timeout of 0 got an item that was put later
 
+**Since then:** [Loans](../loans.md) have replaced these rules, and `norDoesATakeBehindItsClientsEarlierOne` passes. That a request may meet a later partner or value across a cut is a [proven limit](../../docs/limits.md#proven-limits).
+
 **Found by** an independent model tester of the fixes for order (`faults/faithful/timeout_zero_meets_later_partner.py`). [The stay](last-call-passes-older-writer.md) caused it, and no release has it.
 
 **How it showed.** A writer waited 300 ms away. The take stayed for it in vain, and then got a near put that was sent 250 ms after it: 22 of 22.
@@ -25,8 +27,8 @@ and `last_call_passes_older_writer --way far` passed in three runs of three.
 **Cost.** The servers share no clock, so a far partner that came less than a trip before the timeout counts as late, as it did in 0.2.0. A share is a few bytes longer for each request with a timeout.
 
 **What is left out.**
-- An end is in time if its lane has not been empty since the timeout, so the request may get a later item of a writer or buffer that had an earlier one for it. A cell has no lane, and is never late. That is a known issue, which `LatePartnersTest.norAValueThatACellGotLater` shows.
-- As in 0.2.0, a request behind an unsettled one of its own client cannot be refused yet, and may be served for 300 ms more. That is a known issue too, which `LatePartnersTest.norDoesATakeBehindItsClientsEarlierOne` shows.
+- An end is in time if its lane has not been empty since the timeout, so the request may get a later item of a writer or buffer that had an earlier one for it. A cell has no lane, and is never late. That was a known issue, which `LatePartnersTest.norAValueThatACellGotLater` shows.
+- As in 0.2.0, a request behind an unsettled one of its own client cannot be refused yet, and may be served for 300 ms more. That was a known issue too, which `LatePartnersTest.norDoesATakeBehindItsClientsEarlierOne` shows.
   An independent model tester of the core saw it in a record, and wrote `faults/faithful/queued_timeout_meets_later_partner.py`.
 - After a stay in vain, a refusal whose commit takes over 300 ms is first heard as `unknown`, as is any outcome that is not saved 750 ms after the timeout.
 

@@ -13,3 +13,5 @@ Once the tracer has left the earlier deployments, it counts as skipped whatever 
 sum is not used at the next change, since the steps from before the trace would count as skipped.
 
 **Test.** `AdminTest.traceCountsTheStepsOfDeploymentsThatCameAndWentBetweenTwoPolls`.
+
+**Area:** operations

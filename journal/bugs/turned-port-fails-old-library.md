@@ -11,3 +11,5 @@
   That also turns away 0.3.0's sessions that do not resume, at those ports only. Elsewhere a 0.2.0 reconnect gives itself away if its first request is a repeat, and is refused then.
   An idle one has the bytes of a new session, and can do only what that could.
 - **Tests.** `ClosedPortsTest.aReaderThatSaysOnlyThatItAcceptsFeedsGetsItsItemAtATurnedPort`, and `aLibraryThatSaysNoDirectionIsToldWhichReleaseItNeeds`; `PortStreamTest`.
+
+**Area:** upgrades

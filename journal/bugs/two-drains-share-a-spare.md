@@ -4,3 +4,5 @@
 - **Cause.** The check placed only the copies of the server that it was asked about.
 - **Fix.** It places those of all draining servers together. That also refuses a drain of the spare itself.
 - **Test.** `OperatorTest.twoDrainsDoNotCountOnOneSpareMachineAndAMoveKeepsNothingBeforeItEnds`.
+
+**Area:** operations

@@ -1,5 +1,7 @@
 # An undeploy answered 404 to a request that had fired
 
+**Since then:** [The 404 for names that 0.2.0 undeployed](old-undeploy-hides-outcome.md) is fixed too.
+
 An independent model tester of changes and moves found it in 0.2.0. During a plain `undeploy` of a `sync` over two sites, puts were
 acknowledged while their takes got 404 (`faults/all_or_nothing/undeploy_hides_fired_step.py`).
 
@@ -31,4 +33,4 @@ may have acted. The kept outcomes settle that, so their 404 now stands. `HttpApi
 
 Keeping sessions open until their rounds end would have mended the script, but not a lost answer. `done` and `resume` still get 404 on a
 closed port, which breaks no promise: the port is gone, neither call has acted, and the outcomes are there when it is deployed again.
-The 404 for [repeats for a name that 0.2.0 undeployed](old-undeploy-hides-outcome.md) is a known issue.
+The 404 for [repeats for a name that 0.2.0 undeployed](old-undeploy-hides-outcome.md) was a known issue.

@@ -6,3 +6,5 @@
 followers, about once a second, and they redirect it to the leader. So with three servers the wait never ended.
 
 **Fix.** Only a redirect from the server that rejected the session takes the rejection back, in all three libraries.
+
+**Area:** clients

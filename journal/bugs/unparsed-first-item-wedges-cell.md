@@ -12,4 +12,4 @@
 
 **How it failed.** One bad put [could cost a good first item](other-field-drops-first-item.md), which is worse than a refusal.
 
-**Test.** That case is expected to fail, and so is `--lenient`, where no reader fails at all.
+**Test.** That case was expected to fail, and so is `--lenient`, where no reader fails at all.

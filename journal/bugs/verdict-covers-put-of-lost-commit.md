@@ -4,3 +4,5 @@ A client had two puts with timeouts across a cut. The coordinator decided a step
 The coordinator then fell before its commit was saved. The first put's round was aborted, and its shard refused it on the old verdict. `sim/seeds gates 6330` found it, on a client that had no ballot.
 
 A lane now forgets its verdict when a round that held it fails, and the holder judges its requests again. `TrueRefusalsTest` has the case.
+
+**Area:** delayed_or_refused

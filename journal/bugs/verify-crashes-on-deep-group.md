@@ -5,3 +5,5 @@
 - **Cause.** The checker held all items to the limit of a put. A join or jobs wraps them, so one legal put is enough.
 - **Fix.** It reads past that depth, and only an expression fails on such an item, as in a server.
 - **Tests.** `HistoryCheckerTest.aGroupMayBeDeeperThanAnyPutButNoExpressionReadsIt`, and the seeds in `SimulationTest`.
+
+**Area:** operations

@@ -7,3 +7,5 @@
 **Fix.** With such a channel the fates are only a first guess, and the search goes on without them.
 
 **Test.** `SimulationTest` replays the three seeds.
+
+**Area:** operations

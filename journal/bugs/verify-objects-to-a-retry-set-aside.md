@@ -4,3 +4,5 @@
 - **Cause.** Where takes confirm, a retry that an operator sets aside does not count, and comes again with a new ticket. The search knew only the second ticket, and gave it to the first offer.
 - **Fix.** If such a search fails, its verdict is "undecided".
 - **Test.** `HistoryTest.seedsThatOnceFailed`.
+
+**Area:** operations

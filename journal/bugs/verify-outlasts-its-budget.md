@@ -7,3 +7,5 @@
 **Fix.** They count. The seed takes 11 s, and is undecided as before.
 
 **Test.** `HistoryCheckerTest.alsoIfEachOfThemHasManyWaysForACellToFail`.
+
+**Area:** operations

@@ -9,3 +9,5 @@
 **Fix.** It says that the port only collects requests. The cause has the kind `structure`, which older commands know. An offer carries the fact, since `why` asks the region's highest fragment.
 
 **Test.** `DurableWaitingTest.whyNamesThatTimeAndNoUndecidedStep`, on one shard and across a cut.
+
+**Area:** operations

@@ -1,4 +1,4 @@
-# A wide deploy stalls its shard (open)
+# A wide deploy stalls its shard
 
 **Found by** an independent model tester of the limits (`faults/isolation/wide_deploy_stalls_shard.py --heap 4g`).
 

@@ -18,3 +18,5 @@ They now pause only where every step has two ports.
 After a failed attempt, the next waits for as long as the request has, up to 16 attempts' time.
 
 **Test.** `StarvationTest`. `-Drivalry.first` and `-Drivalry.seeds` choose other seeds.
+
+**Area:** progress

@@ -9,3 +9,5 @@
 **Fix.** A withdrawal erases the place.
 
 **Test.** `LedgerTest.aWithdrawnRequestsPlaceDoesNotComeBackWithItsRepeat`.
+
+**Area:** progress
