@@ -1,4 +1,4 @@
-"""Runs the cases of cases.txt side by side, each on cores of its own. It fails if a fixed bug's case does not pass."""
+"""Runs the cases of cases.txt side by side, each on four cores. It fails if a fixed bug's case does not pass."""
 
 import argparse
 import os
@@ -21,6 +21,7 @@ SCRIPT = re.compile(r"^ *run\(", re.MULTILINE)
 SCRIPTS = [path for path in FOLDER.glob("*/*.py") if SCRIPT.search(path.read_text())]
 PATHS = {path.stem: path for path in SCRIPTS}
 CORES_EACH = 4
+SLOWEST = 10
 CLEAN_UP_SECONDS = 30
 SECONDS = {"open": 100, "fixed": 600}
 # By state and exit code. An open bug may be a race, so it need not show.
@@ -81,31 +82,43 @@ def exit_code(case: Case, cores: list[int], log: Path) -> int | None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("which", nargs="+", help="guards, open, fixed, or the names of scripts or cases")
-    which = set(parser.parse_args().which)
+    parser.add_argument("--except", nargs="+", default=[], dest="unwanted", metavar="WHICH", help="leaves these out")
+    parser.add_argument("--jobs", type=int, help=f"cases at a time; by default one for each {CORES_EACH} cores")
+    args = parser.parse_args()
+    if args.jobs is not None and args.jobs < 1:
+        parser.error("--jobs must be at least 1")
     runnable = [case for case in read_cases() if case.state in SECONDS]
-    guards = read_guards(runnable) if "guards" in which else []
-    cases = [case for case in runnable if case in guards or which & {case.state, case.script, str(case)}]
-    if not cases:
-        parser.error("no case has such a name or state")
+    guards = read_guards(runnable)
+    names = {case: {case.state, case.script, str(case), *["guards"] * (case in guards)} for case in runnable}
+    if unknown := {*args.which, *args.unwanted}.difference(SECONDS, *names.values()):
+        parser.error(f"no case has such a name or state: {', '.join(sorted(unknown))}")
+    cases = [case for case in runnable if names[case] & {*args.which} and not names[case] & {*args.unwanted}]
     LOGS.mkdir(parents=True, exist_ok=True)
     cores = sorted(os.sched_getaffinity(0))
-    places = max(1, len(cores) // CORES_EACH)
+    groups = max(1, len(cores) // CORES_EACH)
+    places = args.jobs or groups
     free: queue.Queue[list[int]] = queue.Queue()
     for place in range(places):
-        free.put(cores[place::places])
+        free.put(cores[place % groups :: groups])
+    seconds: dict[str, float] = {}
 
     def judge(case: Case) -> str:
         log = LOGS / f"{str(case).replace(' ', '_')}.log"
         place, start = free.get(), time.monotonic()
         code = exit_code(case, place, log)
         free.put(place)
+        seconds[str(case)] = time.monotonic() - start
         verdict = OTHERWISE[case.state] if code is None else VERDICTS.get((case.state, code), OTHERWISE[case.state])
         figure = "out of time" if code is None else log.read_text(errors="replace").strip().rpartition("\n")[2]
-        print(f"{case}: {verdict} in {time.monotonic() - start:.0f} s ({figure[:160]})", flush=True)
+        print(f"{case}: {verdict} in {seconds[str(case)]:.0f} s ({figure[:160]})", flush=True)
         return verdict
 
     with ThreadPoolExecutor(places) as pool:
         verdicts = Counter(pool.map(judge, cases))
+    if len(seconds) > SLOWEST:
+        print("== the slowest fault cases")
+        for name in sorted(seconds, key=seconds.__getitem__, reverse=True)[:SLOWEST]:
+            print(f"{seconds[name]:.0f} s\t{name}")
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()) + f". The logs are in {LOGS}.")
     return int(OTHERWISE["fixed"] in verdicts)
 
