@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class BalancingTest {
@@ -29,8 +30,14 @@ class BalancingTest {
                     """);
             cli.ok("deploy", "examples/queue.treo", "--name", "lane-1");
             cli.ok("move", "lane-1", "--to", "s1");
-            var bench = CompletableFuture.supplyAsync(
-                    () -> cli.ok("bench", workload, "--rate=24000", "--warmup=4s", "--duration=50s"));
+            // Without load nothing moves, and on busy cores the new servers take longer than one run to start.
+            var shared = new AtomicBoolean();
+            var bench = CompletableFuture.runAsync(() -> {
+                do {
+                    Cli.Result run = cli.ok("bench", workload, "--rate=24000", "--warmup=4s", "--duration=50s");
+                    assertThat(run.json().path("violations").asInt(-1)).isZero();
+                } while (!shared.get());
+            });
             await().atMost(Cli.PATIENCE)
                     .until(() -> cli.ok("top", "--json")
                                     .json()
@@ -46,7 +53,8 @@ class BalancingTest {
                 listed.addAll(top.path("moves").findValuesAsText("connector"));
                 assertThat(shareOfNewServers(top)).isGreaterThan(0.3);
             });
-            assertThat(bench.join().json().path("violations").asInt(-1)).isZero();
+            shared.set(true);
+            bench.join();
             listed.addAll(cli.ok("top", "--json").json().path("moves").findValuesAsText("connector"));
             assertThat(listed).isNotEmpty().doesNotContain("lane-1");
             var logs = new StringBuilder();
