@@ -642,3 +642,27 @@ These were not listed:
 The review found one wait that promise 5 forbids. After a stream, a port stays pledged though no step is in doubt, and a put that its filter would drop then waits for the coordinator. [A patch](attempts/no-ballots-behind-filters.patch) ends that by giving such fragments no ballots, which costs `gate` its gain. It is not applied.
 The window was under 40 ms at level 2, and is up to 200 ms with ballots. Casting none behind a filter restores the old window, but a far put to a gate like Quaymark's then takes 46 ms for 24, at a simulated round trip of 20.
 `BallotsTest.aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded` is expected to fail.
+
+## Set-ups that relied on chance or speed
+
+`covered_sector_damaged` once found no snapshot inside a log file in 999 items. A copy draws its snapshots' spacing once, between 101 and 135 such items, and a file holds 17. At 102 or 119, about one run in 17,
+every snapshot falls at a file's edge. With the draw forced to 119, the old script failed in just that way, and the new one passes. The product had not changed.
+A model then read all guards, and the Java tests that use a clock, for the like. No verdict's condition changed.
+
+| Test | What it relied on | Now |
+|---|---|---|
+| `covered_sector_damaged` | That draw, and files' times | After a snapshot at an edge, a quiet copy's compaction shifts the phase by half a file. Indexes show that the snapshot covers the damage. |
+| Every fault script, and the console's tests | That no neighbour took their ports while their servers were stopped. `up --port 0` reserves only while it runs. | They hold their ports to the end. |
+| `failover_erases_waiting_take` | That a commit takes under 0.12 s | It asks for the receipt at that time. Without one it begins again, and fails after five misses, as it would each time with the old bug. |
+| `change_reorders_streams` | That the library is back within the change's 1 s | It begins again if the younger put won only after that second. An earlier win still fails at once, and so do five late ones. |
+| `failover_cuts_repeat_short`, `sigterm_leaves_stream_unwarned`, `refused_move_has_moved`, `late_undeploy_drops_items` | Hitting a window | A miss, which was no verdict, now begins again. |
+| `shared_edit_parts_partners` | A deploy in under 9 s | The join waits 20 s, and a miss begins again. |
+| `lossy_drops_past_waiting_take`, `low_passes_high_on_shared_port` | Being saved within 1 s and 0.12 s | They wait for the receipt, from which the promise holds. The first only does so for its control. |
+| `replaced_session_lives_on`, `other_cluster_erases_note`, `unnamed_take_repeats_lines` | Sleeps for a command to start, to write or to say `done` | They also wait for those facts. |
+| `bad_result_fails_other_jobs`, `silent_worker_uses_up_tries`, `stopped_writer_skips_records`, `reopened_writer_reuses_seq` | That all items had come by a fixed time or pause | They go on until all have, for 20 to 60 s. A delay of that length no longer fails them; a lost or failed item does. |
+| `shut_transformer_condemns_items`, `late_resume_ends_session` | Timeouts of 1.5 s and 1 s on requests that must succeed | 10 s and 30 s. The request that is given up keeps its 1 s. |
+| `BalancingTest` | That new servers start and get work within one load of 54 s. On busy cores they joined after 32 s, and the load ended first. | The load is repeated until they have their share. Each run must be clean. |
+| `erased_worker_repeats_report` | Counting the word "leased" in `inspect`, whose summary now has it too | It counts the jobs' states. |
+| `failover_shuts_sessions_out` in Python and TypeScript | Idle readers, which now give their streams up and so are never turned away | Each reader takes, as Java's did. |
+
+`BalancerTest.aMachineWhosePartsAreAllSmallIsRelievedToo` stays. It has no clock, and its limit of 1.5 parts the cases: over six seeds the excess is 1.30 to 1.39, and 1.70 to 1.74 without the planner's rule for small parts.

@@ -6,7 +6,7 @@ Eight jobs with one try end together. The result of the first passes the library
 Python a text from `json.dumps` that has NaN, and in TypeScript the echo of a job that is nested 1,000 deep, which is
 within the limit. The other seven must leave by `out`. With --control the first handler throws instead."""
 
-from harness.cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say, until
 from harness.services import command, start
 
 SERVICES = {
@@ -44,8 +44,15 @@ def case() -> Verdict:
         first = "1" if args.language == "python" else "[" * 1000 + "]" * 1000
         c.cli("put", "j/in", feed="\n".join([first, *map(str, range(2, 9))]) + "\n").check()
         start(c, command(c, args.language, SERVICES[args.language]), "throw" if args.control else "return")
-        failed = c.cli("take", "j/failed", "--follow", "--timeout", "6s").out.splitlines()
-        out = c.cli("take", "j/out", "--follow", "--timeout", "1s").out.splitlines()
+        failed: list[str] = []
+        out: list[str] = []
+
+        def all_left() -> bool:
+            for port, lines in ("j/failed", failed), ("j/out", out):
+                lines.extend(c.cli("take", port, "--follow", "--timeout", "1s").out.splitlines())
+            return len(out) + len(failed) >= 8
+
+        until(all_left, 60)
     require(len(out) + len(failed) == 8, f"{len(out) + len(failed)} of 8 jobs left")
     good = [line for line in failed if any(line.startswith(f'{{"job":{n},') for n in range(2, 9))]
     say(*(line[:250] for line in good[:1]))

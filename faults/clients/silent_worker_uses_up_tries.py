@@ -47,6 +47,10 @@ def case() -> Verdict:
             c.put("j/in", "w", number, number).check()
         time.sleep(max(0, frozen_at + KEEPALIVE_SECONDS - time.monotonic()) + args.lease + 3)
         out, failed = c.drain("j/out")[0], c.drain("j/failed")[0]
+        for turn in range(15):
+            if len(out) + len(failed) < JOBS:
+                out += c.drain("j/out", client=f"later{turn}")[0]
+                failed += c.drain("j/failed", client=f"later{turn}")[0]
     require(len(out) + len(failed) == JOBS, f"{len(out) + len(failed)} of {JOBS} jobs left")
     say(*failed[:1])
     return not failed, f"{len(failed)} of {JOBS} jobs failed without reaching any handler"

@@ -12,7 +12,7 @@ import time
 
 import grpc  # type: ignore[import]
 
-from harness.cluster import Cluster, Verdict, now, options, require, run, say, until
+from harness.cluster import Cluster, Verdict, now, options, require, require_in_time, run, say, until
 from harness.port_stream import Stream, connect
 from harness.slow_redirect import behind, gets_item
 
@@ -33,7 +33,8 @@ def case() -> Verdict:
             c.fail("terminate", leader)
             time.sleep(0.1)
         stream = Stream(channel, "feed/out", "reader")
-        require(stream.opened.wait(10) and not until(lambda: stream.ended, 0.03, 0.01), "the stream did not open")
+        require(stream.opened.wait(10), "the stream got no answer")
+        require_in_time(not until(lambda: stream.ended, 0.03, 0.01), "the handover was over before the stream opened")
         gate.clear()
         opened = now()
         if args.control:

@@ -64,7 +64,7 @@ def reports(c: Lossy, language: str, gateway: str) -> list[str]:
     worker = services.start(c, services.command(c, language, WORKERS[language]), addresses=gateway, stderr=None)
     for job in range(3):
         c.put(f"{language}/in", "test", job + 1, str(c.root / f"{language}{job}")).check()
-    require(until(lambda: inspect().count("leased") == 3, 60), f"the {language} worker did not start")
+    require(until(lambda: inspect().count("'leased'") == 3, 60), f"the {language} worker did not start")
     c.state = "armed"
     finish_job(0)
     c.take(f"{language}/out", "test", 1).check()

@@ -27,7 +27,7 @@ def trial(c: Cluster, number: int) -> bool:
     time.sleep(2)
     if ARGS.close:
         link.close()
-    c.call("resume", resume, 0).check()
+    c.call("resume", resume | {"timeoutMs": 30_000}, 0).check()
     take = background(lambda: c.take(f"{tap}/x", "audit", 1, timeoutMs=30_000))
     time.sleep(5)
     c.heal()

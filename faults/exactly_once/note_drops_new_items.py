@@ -35,7 +35,7 @@ def case() -> Verdict:
         shutil.rmtree(c.dir)
         if args.note == "removed":
             shutil.rmtree(state)
-        c.up("--servers", 1, "--port", 0).check()
+        c.up("--servers", 1, "--port", c.port + 3).check()
         fill(c)
         second = c.cli("take", "q/out", "--client", "billing", "--follow", "--timeout", "2s", "--json")
         say(second.text)

@@ -22,8 +22,10 @@ writer = cluster.writer(name + "/in", "clock", keep_outcomes=keep)
 outcomes = [writer.put("tick") for _ in range(300)]
 os.kill(pid, signal.SIGKILL)
 outcomes.append(cluster.writer(name + "/in", "clock", keep_outcomes=keep).put("tick"))
-time.sleep(4)
 acknowledged = sum(isinstance(outcome, tidelock.Completed) for outcome in outcomes)
+time.sleep(4)
+for _ in range(200):
+    time.sleep(0.1 * (len(items) < acknowledged))
 print(acknowledged, len(items), outcomes[-2].seq, outcomes[-1].seq)
 os._exit(0)
 """

@@ -9,12 +9,12 @@ payment, so the change must be refused, or the pair must come. With --control th
 
 import time
 
-from harness.cluster import Cluster, Verdict, now, options, require, run, say
+from harness.cluster import Cluster, Verdict, now, options, require, require_in_time, run, say
 
-WAIT = 10
+WAIT = 20
 BODY = """(in, paid, late) { transformer<"{'key': value.id, 'kind': value.kind}">(in, keyed) fifo<100>(keyed, event)
   filter<"value.kind == 'order'">(event, part[1]) filter<"value.kind == 'payment'">(event, part[2])
-  join<"value.key", "10s", 100>(part[1..2], paid, late) }"""
+  join<"value.key", "20s", 100>(part[1..2], paid, late) }"""
 
 
 def case() -> Verdict:
@@ -27,7 +27,7 @@ def case() -> Verdict:
         say(f"deploy: exit {change.code}: {change.text}")
         require(change.code in (0, 1), change.text)
         c.put("orders/in", "shop", 2, {"id": "A1", "kind": "payment"}).check()
-        require(now() < began + WAIT - 1, "the payment came too late")
+        require_in_time(now() < began + WAIT - 1, "the payment came too late")
         time.sleep(WAIT + 1)
         paid, late = c.drain("orders/paid")[0], c.drain("orders/late")[0]
     return len(paid) == 1 and not late, f"`paid` gave {paid}, and `late` gave {late}"

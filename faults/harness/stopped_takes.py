@@ -1,13 +1,23 @@
 """Runs of `take` that lose their cluster after they have written lines, and so must note those on their machine."""
 
+import fcntl
 import os
 import signal
+import sys
+import termios
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from harness import cluster
-from harness.cluster import QUEUE, Cluster, Verdict, require, say
+from harness.cluster import QUEUE, Cluster, Verdict, require, say, until
+
+PIPE_BYTES = 1 << 16
+
+
+def is_full(pipe: int) -> bool:
+    """But for the ends of its pages."""
+    return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder) > PIPE_BYTES - 10_000
 
 
 def interrupt_in_outage(c: Cluster, stopped: Iterable[int], *options: str) -> tuple[list[str], str]:
@@ -17,12 +27,14 @@ def interrupt_in_outage(c: Cluster, stopped: Iterable[int], *options: str) -> tu
     c.cli("put", "queue/in", feed="".join(f'[{number}, "{"x" * 1000}"]\n' for number in range(100))).check()
     take = c.start("take", "queue/out", "--count", 100, *options)
     assert take.stdout and take.stderr
-    first = os.read(take.stdout.fileno(), 1)
+    first = os.read(pipe := take.stdout.fileno(), 1)
+    require(until(lambda: is_full(pipe), 30), "take wrote too little")
     time.sleep(3)
     for server in stopped:
         c.stop(server)
     first += os.read(take.stdout.fileno(), 20_000)
     time.sleep(1)
+    require(until(lambda: is_full(pipe), 30), "take wrote no more")
     take.send_signal(signal.SIGINT)
     take.wait(30)
     lines = (first.decode() + take.stdout.read()).splitlines()

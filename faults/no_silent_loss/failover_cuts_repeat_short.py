@@ -9,7 +9,7 @@ passed must reach each take. With --control nobody is killed.
 
 import time
 
-from harness.cluster import Cluster, Verdict, now, options, require, run
+from harness.cluster import Cluster, Verdict, now, options, require_in_time, run
 
 ARGS = options(control=False)
 PORTS = 8
@@ -32,7 +32,7 @@ def case() -> Verdict:
         time.sleep(1.5)
         if not ARGS.control:
             cluster.stop(leader, "kill")
-        require(now() < began + 5, "the machine is too slow")
+        require_in_time(now() < began + 5, "the machine is too slow")
         time.sleep(began + 12 - now())
         cluster.put("news/in", "writer", 3, "item", others[0]).check()
         missed = [answer for repeat in repeats if (answer := repeat.result()).value != "item"]

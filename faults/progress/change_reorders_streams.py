@@ -9,7 +9,7 @@ import signal
 import time
 
 from harness import services
-from harness.cluster import Cluster, Verdict, background, options, run
+from harness.cluster import Cluster, Verdict, background, now, options, require_in_time, run
 
 BODY = "(in, out, %s) { sync(in, out) %s }"
 SERVICES = {
@@ -43,12 +43,19 @@ def case() -> Verdict:
         if not args.control:
             old.send_signal(signal.SIGSTOP)
         change = background(lambda: c.try_deploy("m", BODY % ("spare", "syncdrain(spare, spare)"), "--yes").check())
-        while not change.done() and "spare" not in str(c.call("describe", {"connector": "m"}).body.get("ends")):
+        unchanged_at = now()
+        while not change.done():
+            asked = now()
+            if "spare" in str(c.call("describe", {"connector": "m"}).body.get("ends")):
+                break
+            unchanged_at = asked
             time.sleep(0.01)
         time.sleep(0.4)
         old.send_signal(signal.SIGCONT)
         change.result()
         first = take.result().check().value
+        # A change waits 1 s for the streams that it has ended. Whoever comes later may be passed.
+        require_in_time(first == "old" or take.result().at < unchanged_at + 0.9, "the library was away for too long")
     return first == "old", f"the take got the {first} item"
 
 

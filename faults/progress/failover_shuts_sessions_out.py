@@ -36,16 +36,18 @@ READERS = """
     Runtime.getRuntime().halt(0);
 """
 
-# Each is let in until it holds its share of what is left.
+# Each is let in until it holds its share of what is left. An idle reader would give its stream up, so each takes.
 LATECOMERS = {
     "java": """for (var cluster = Tidelock.connect(); ; ) cluster.reader("q0/out").takeAsync();""",
     "python": """
 import tidelock
 cluster, held = tidelock.connect(), []
-while True: held.append(cluster.reader("q0/out"))""",
+while True:
+    held.append(cluster.reader("q0/out"))
+    held[-1].take_ahead(1)""",
     "typescript": """
 import { connect } from "tidelock";
-for (const cluster = connect(); ; ) await cluster.reader("q0/out");""",
+for (const cluster = connect(); ; ) (await cluster.reader("q0/out")).take();""",
 }
 
 

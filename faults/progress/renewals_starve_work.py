@@ -10,7 +10,7 @@ import random
 import threading
 import time
 
-from harness.cluster import PORT, Cluster, Result, Verdict, background, now, options, run, say
+from harness.cluster import Cluster, Result, Verdict, background, now, options, run, say
 
 BODY = '(in, work, result, out, failed) { jobs<"", "1h", 3, 1000>(in, work, result, out, failed) }'
 RULES = '[{nodes: "result", site: b}, {nodes: "*", site: a}]'
@@ -20,7 +20,8 @@ ARGS = options(control=False, workers=20, rate=200, rtt="30ms")
 
 class Distant(Cluster):
     def up(self, *_: object) -> Result:
-        return super().up("--port", PORT, "--rtt", ",".join(f"{pair}={ARGS.rtt}" for pair in ("a-b", "a-c", "b-c")))
+        round_trips = ",".join(f"{pair}={ARGS.rtt}" for pair in ("a-b", "a-c", "b-c"))
+        return super().up("--port", self.port, "--rtt", round_trips)
 
 
 def case() -> Verdict:

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -25,11 +26,20 @@ export function scratchFolder() {
 
 /**
  * The first of some consecutive free ports, below those that outgoing connections are given.
+ * They are reserved until this process ends, as the server's `FreeAddresses` does it.
  * @param {number} count
  */
 export async function freePorts(count) {
   for (;;) {
     const first = 10_000 + Math.floor(Math.random() * 9000);
+    const holds = Array.from({ length: count }, (_, offset) => createSocket("udp4").bind(first + offset, "127.0.0.1"));
+    const held = await Promise.allSettled(holds.map((hold) => once(hold.unref(), "listening")));
+    if (held.some((result) => result.status === "rejected")) {
+      for (const hold of holds) {
+        hold.close();
+      }
+      continue;
+    }
     const probes = Array.from({ length: count }, (_, offset) => createServer().listen(first + offset, "127.0.0.1"));
     const bound = await Promise.allSettled(probes.map((probe) => once(probe, "listening")));
     await Promise.all(probes.map((probe) => new Promise((resolve) => probe.close(resolve))));
