@@ -639,9 +639,6 @@ These were not listed:
 | `sim/seeds retries` | Its search has a fiftieth of the usual work, and leaves most histories undecided. |
 | `FormerNamesTest`, `BlankClientsTest` | They pin level 2's behaviour. The first was expected to fail, and now asserts a proven limit. |
 
-The review found one wait that promise 5 forbids. After a stream, a port stays pledged though no step is in doubt, and a put that its filter would drop then waits for the coordinator. [A patch](attempts/no-ballots-behind-filters.patch) ends that by giving such fragments no ballots, which costs `gate` its gain. It is not applied.
-The window was under 40 ms at level 2, and is up to 200 ms with ballots. Casting none behind a filter restores the old window, but a far put to a gate like Quaymark's then takes 46 ms for 24, at a simulated round trip of 20.
-`BallotsTest.aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded` is expected to fail.
 
 ## Set-ups that relied on chance or speed
 
@@ -666,3 +663,5 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 | `failover_shuts_sessions_out` in Python and TypeScript | Idle readers, which now give their streams up and so are never turned away | Each reader takes, as Java's did. |
 
 `BalancerTest.aMachineWhosePartsAreAllSmallIsRelievedToo` stays. It has no clock, and its limit of 1.5 parts the cases: over six seeds the excess is 1.30 to 1.39, and 1.70 to 1.74 without the planner's rule for small parts.
+The review found one wait that promise 5 forbids, which has [been fixed](bugs/ballots-hold-dropped-puts.md).
+Three of `BallotsTest`'s cases cast a ballot after a pause in their stream. They now renew the port's pledge first, and assert what they did.

@@ -58,7 +58,7 @@ On 32 cores, Quaymark at 650,000 ran for 30 s with the probe, twice each in turn
 Only the medians can be put down to ballots, since the first run's p99 came from a `manifest`. On the 80 machines, with `keyed` at 1,000,000, the mean from a put's admission at c to its decision's arrival was 48 ms.
 In the table above it is 79, with another workload.
 
-**The price** is that a port in a stream stays pledged for up to 200 ms after its last step. If its shard fails over just then, and the coordinator is out of reach too, timeouts there end as `unknown`.
+At first a port in a stream stayed pledged for up to 200 ms after its last step. That [broke promise 5](bugs/ballots-hold-dropped-puts.md), and pledges end with their steps again.
 
 The first version let a fold's lane skip no index when a recall settled a put that had left it. The mirror had spent that index, and the client's later puts waited for good. Timed seeds found it.
 Of seven rules that were taken out of the engine, 250 seeds caught two. Four more have scripted tests, and the seventh only the model.

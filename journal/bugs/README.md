@@ -459,6 +459,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A bad partner cost a put its turn](bad-partner-costs-turn.md) | fixed | progress |
 | [A `jobs` that is full of bad records has good puts refused](bad-records-fill-jobs.md) | fixed | progress |
 | [A long run of bad items wedged its buffer](bad-run-wedges-buffer.md) | fixed | progress |
+| [Ballots made a put wait that a filter would drop](ballots-hold-dropped-puts.md) | fixed | progress |
 | [Blocked producers kept out the puts that they waited for](blocked-producers-expire-finished-jobs.md) | fixed | progress |
 | [A priority merger stopped while its high writer and its reader both polled](brief-requests-stall-priority.md) | fixed | progress |
 | [One broken link stopped buffers and steps](broken-link-stops-buffer.md) | fixed | progress |

@@ -2,9 +2,10 @@ package dev.tidelock.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.automaton.cel.Pipeline;
+import dev.tidelock.engine.end.Allowance;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
-import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.link.Wire;
@@ -19,14 +20,11 @@ import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
-import dev.tidelock.model.Primitive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -58,16 +56,18 @@ final class Ballots {
     private final Relay relay;
     private final BiPredicate<PortEnd, Chain> isPledged;
     private final Consumer<PledgeRecovery> recover;
+    private final Consumer<PortEnd> release;
     private final boolean onlyGives;
+    private final Allowance allowance;
     private final Set<ClientLane> arrivals = new LinkedHashSet<>(0);
     private final Deque<Ballot> open = new ArrayDeque<>(0);
-    private final Map<LiveEnd, Long> usedInPeriod = new HashMap<>(0);
     private final Chore cast;
     private final Chore endPeriod;
 
     /** The last round that was prepared here. Open ballots are for its chain. */
     private @Nullable RoundId latest;
 
+    private @Nullable WaysOut waysOut;
     private long ballots;
     private long period;
     private long bytesInPeriod;
@@ -77,33 +77,35 @@ final class Ballots {
 
     private boolean recalled;
 
-    /** @param isPledged whether the log has the port's pledge to that chain, and all its own changes */
+    /**
+     * @param isPledged whether the log has the port's pledge to that chain, and all its own changes
+     * @param release hears of each port of a ballot that is over
+     */
     Ballots(
             Region region,
             Topology topology,
             Relay relay,
             BiPredicate<PortEnd, Chain> isPledged,
+            Consumer<PortEnd> release,
             Consumer<PledgeRecovery> recover) {
         this.region = region;
         this.context = region.context;
         this.topology = topology;
         this.relay = relay;
         this.isPledged = isPledged;
+        this.release = release;
         this.recover = recover;
+        this.allowance = new Allowance(context);
         this.onlyGives = onlyGives(region.own.fragment);
         this.cast = new Chore(context.closing::add, this::cast);
         this.endPeriod = new Chore(context.timers.afterMillis(PERIOD_MILLIS), this::endPeriod);
     }
 
-    /** Whether it only passes puts on to one neighbour. Without that neighbour, a port that is in doubt could not have served them anyway. */
+    /** Whether it passes puts on to one neighbour or drops them, and does nothing else. */
     private static boolean onlyGives(Fragment fragment) {
         return fragment.cuts().stream().map(Cut::neighbour).distinct().count() == 1
                 && fragment.ends().stream().allMatch(end -> end.kind() == End.Kind.PUT && !end.stamps())
-                && fragment.atoms().stream()
-                        .map(Fragment.Atom::primitive)
-                        .allMatch(atom -> atom instanceof Primitive.Sync
-                                || atom instanceof Primitive.Filter
-                                || atom instanceof Primitive.Transformer);
+                && fragment.atoms().stream().allMatch(atom -> Pipeline.admits(atom.primitive()));
     }
 
     /** A share has been held. */
@@ -112,7 +114,6 @@ final class Ballots {
             latest = round;
             for (Hold hold : holds) {
                 bytesInPeriod += (long) PUT_BYTES * hold.steps();
-                usedInPeriod.put(hold.end(), period);
             }
             endPeriod.schedule();
         }
@@ -123,11 +124,6 @@ final class Ballots {
             arrivals.add(lane);
             cast.schedule();
         }
-    }
-
-    /** Whether the port's pledge should outlast its rounds. */
-    boolean flowsAt(LiveEnd port) {
-        return flowing && region.part.isRunning() && usedInPeriod.containsKey(port);
     }
 
     /** Whether the coordinator may have committed a share that has not been prepared here. */
@@ -178,7 +174,7 @@ final class Ballots {
                         region, relay, requireNonNull(latest), routeBack().reversed())
                 .forBallots(ballots, lanes, () -> {
                     recalled = false;
-                    doubtful.forEach(Ballots::end);
+                    doubtful.forEach(this::end);
                 }));
     }
 
@@ -196,6 +192,7 @@ final class Ballots {
         if (flowing && !recalled && !isOverdue() && isBelowRoot() && region.part.isRunning()) {
             Messages.Ballot.Builder ballot = Messages.Ballot.newBuilder().setFolded(region.own.hasFolds());
             List<Entry> entries = new ArrayList<>(arrivals.size());
+            var _ = allowance.renew(0);
             arrivals.forEach(lane -> add(lane, ballot, entries));
             if (!entries.isEmpty()) {
                 context.count(Counter.BALLOTS);
@@ -215,7 +212,8 @@ final class Ballots {
                 || port.lane(lane.id) != lane
                 || port.savesRequests()
                 || !port.admits(chain)
-                || !isPledged.test(port, chain)) {
+                || !isPledged.test(port, chain)
+                || !needsCoordinator(lane)) {
             return;
         }
         long firstSeq = lane.firstForBallot();
@@ -235,8 +233,23 @@ final class Ballots {
         }
     }
 
-    private static void end(Ballot ballot) {
-        ballot.entries.forEach(entry -> entry.lane.leaveBallot(entry.limit));
+    /**
+     * Whether the client's next put could do nothing without the coordinator, so that its doubt costs nothing if that is out of reach.
+     * The puts behind it would wait for it anyway.
+     */
+    private boolean needsCoordinator(ClientLane lane) {
+        if (waysOut == null) {
+            waysOut = new WaysOut(region.own.fragment);
+        }
+        long seq = lane.firstForBallot();
+        return seq < lane.limit() && waysOut.mustCross(lane.end.definition.node(), lane.item(seq), allowance);
+    }
+
+    private void end(Ballot ballot) {
+        for (Entry entry : ballot.entries) {
+            entry.lane.leaveBallot(entry.limit);
+            release.accept((PortEnd) entry.lane.end);
+        }
     }
 
     private void endPeriod() {
@@ -248,7 +261,6 @@ final class Ballots {
                 && bytesInPeriod >= context.host.streamBytes()
                 && context.host.level() >= Decisions.COPYING_LEVEL;
         bytesInPeriod = 0;
-        usedInPeriod.values().removeIf(used -> !flowing || period - used > 1);
         if (areOpen() && !topology.path().contains(coordinator())) {
             recall();
         } else if (isOverdue()) {

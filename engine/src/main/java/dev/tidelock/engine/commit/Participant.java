@@ -113,8 +113,8 @@ final class Participant {
         this.region = region;
         this.context = region.context;
         this.deferred = new DeferredShares(region);
-        this.ballots = new Ballots(region, topology, relay, this::isPledged, this::recover);
-        this.pledges = new Pledges(region, port -> deferred.flowsAt(port) || ballots.flowsAt(port), ballots::notePut);
+        this.ballots = new Ballots(region, topology, relay, this::isPledged, this::release, this::recover);
+        this.pledges = new Pledges(region, deferred::flowsAt, ballots::notePut);
         this.delayedShares = new DelayedShares(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
         this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
@@ -201,6 +201,10 @@ final class Participant {
 
     private boolean isPledged(PortEnd port, Chain chain) {
         return pledges.isSaved(port, chain);
+    }
+
+    private void release(PortEnd port) {
+        pledges.release(port);
     }
 
     void ballotsClosed(RoundId lastBalloted, Messages.Notice notice) {
@@ -466,7 +470,7 @@ final class Participant {
         if (share.binding != null) {
             share.binding.release(share.prefix);
         }
-        pledges.release(share.holds);
+        share.holds.forEach(hold -> pledges.release(hold.end()));
         region.part.noteActivity();
         if (!isDeferred) {
             acknowledge.run();

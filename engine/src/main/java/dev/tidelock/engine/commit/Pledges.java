@@ -25,9 +25,9 @@ import java.util.function.Predicate;
  * using is pledged to that coordinator's term, in the log. The coordinator then saves a copy of each share that it commits on an
  * early vote, and a later leader of this shard must get those back, by {@link PledgeRecovery}, before it uses the port.
  *
- * <p>So a pledge lasts only while a step is under way: while a round holds the port, which makes a later leader wait for that
- * coordinator anyway, or while a put is on its way to the coordinator that took the one before. It also lasts while a stream
- * of {@link DeferredShares} or {@link Ballots} flows.
+ * <p>So a pledge lasts only while a step is under way: while a round or one of the {@link Ballots} holds the port, which makes a
+ * later leader wait for that coordinator anyway, or while a put is on its way to the coordinator that took the one before. It also lasts
+ * while a stream of {@link DeferredShares} flows.
  */
 final class Pledges {
     /** A stalled log must not leave the coordinator with more copies than one message can bring back. */
@@ -108,7 +108,7 @@ final class Pledges {
     private long unsavedBytes;
 
     /**
-     * @param flowsAt whether a port has a stream of {@link DeferredShares} or {@link Ballots}
+     * @param flowsAt whether a port has a stream of {@link DeferredShares}
      * @param onPut hears of each put at a port that is pledged
      */
     Pledges(Region region, Predicate<LiveEnd> flowsAt, Consumer<ClientLane> onPut) {
@@ -158,15 +158,13 @@ final class Pledges {
         return pledge != null && pledge.chain.equals(chain) && pledge.isSaved();
     }
 
-    /** A share has just been resolved. The pledges that nothing else needs end in the same record. */
-    void release(List<Hold> holds) {
-        for (Hold hold : holds) {
-            Pledge pledge = hold.end().isHeld() ? null : latest.get(hold.end());
-            if (pledge != null) {
-                pledge.fresh = pledge.port.kind() == End.Kind.PUT && pledge.port.first() != null;
-                if (!pledge.fresh && !flowsAt.test(pledge.port)) {
-                    pledge.end();
-                }
+    /** A share or a ballot at that end is over. Its pledge ends in the same record, unless something else needs it. */
+    void release(LiveEnd end) {
+        Pledge pledge = end.isHeld() ? null : latest.get(end);
+        if (pledge != null) {
+            pledge.fresh = pledge.port.kind() == End.Kind.PUT && pledge.port.first() != null;
+            if (!pledge.fresh && !flowsAt.test(pledge.port)) {
+                pledge.end();
             }
         }
     }

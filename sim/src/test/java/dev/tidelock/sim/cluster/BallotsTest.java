@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
@@ -23,6 +22,11 @@ class BallotsTest {
 
     private static final String OPEN = "a=1 b=3 m=0 c=2 out=0";
 
+    private static final String FILTER = "filter<\"value >= 0\">(a, m)";
+
+    /** These do not fold, so the coordinator runs them. */
+    private static final String REJOINING_FILTERS = "filter<\"value >= 0\">(a, m) filter<\"value < -9\">(a, m)";
+
     private Lockstep cluster = new Lockstep(MERGER, OPEN);
     private Service writer = cluster.open("a", "writer");
     private Service reader = cluster.open("out");
@@ -33,6 +37,15 @@ class BallotsTest {
     void aPutOfAStreamCrossesTheCutTwiceAndALonePutFourTimes(String placement) {
         deploy(placement);
         assertThat(millisForAPut()).isGreaterThan(4 * ONE_WAY_MILLIS);
+
+        stream(200);
+
+        assertThat(millisForAPut()).isLessThan(3 * ONE_WAY_MILLIS);
+    }
+
+    @Test
+    void soDoesOneThatPassesFilters() {
+        deploy(MERGER.replace("sync(a, m)", REJOINING_FILTERS), FOLDED);
 
         stream(200);
 
@@ -68,6 +81,7 @@ class BallotsTest {
         stream(200);
         cluster.run(100);
         reader.session.cancel();
+        renewPledge();
         cluster.run(5);
         writer.put(Service.item(sent++));
         long ballots = cluster.count("ballots");
@@ -135,6 +149,7 @@ class BallotsTest {
         cluster.open("y").takeAll(10_000);
         stream(250);
         cluster.run(10);
+        renewPledge();
         cluster.host(3).delayed = true;
 
         stream(1);
@@ -162,10 +177,13 @@ class BallotsTest {
         reader.takeAll(10_000);
         stream(250);
         cluster.run(10);
+        renewPledge();
         cluster.host(WRITERS).delayed = true;
 
+        long ballots = cluster.count("ballots");
         writer.put(Service.item(-1));
         stream(1);
+        assertThat(cluster.count("ballots")).isEqualTo(ballots + 1);
         writer.session.put(sent, Service.item(-1), 0);
         cluster.run(3);
         cluster.host(WRITERS).delayed = false;
@@ -191,24 +209,37 @@ class BallotsTest {
         assertThat(poller.hears()).endsWith("1 refused");
     }
 
-    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
-    @Test
-    void aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded() {
-        cluster = new Lockstep(MERGER.replace("sync(a, m)", "filter<\"value >= 0\">(a, m)"), FOLDED);
-        writer = cluster.open("a", "writer");
-        cluster.open("out").takeAll(10_000);
+    @ParameterizedTest
+    @ValueSource(strings = {FILTER, REJOINING_FILTERS})
+    void aFilterDropsAPutWithoutTheCoordinatorOfAStreamThatHasJustEnded(String filters) {
+        deploy(MERGER.replace("sync(a, m)", filters), FOLDED);
         stream(400);
         cluster.runUntil(1000, () -> writer.completions() == sent);
-        cluster.run(60);
+        cluster.run(20);
         cluster.host(HUB).paused = true;
         cluster.elect(WRITERS);
 
-        Service late = cluster.open("a", "late");
+        Service again = cluster.open("a", "writer");
         cluster.run(10);
-        late.put(Service.item(-1));
+        again.session.put(sent + 1, Service.item(-1), Session.NO_TIMEOUT);
         cluster.run(3000);
 
-        assertThatThrownBy(() -> assertThat(late.completions()).isOne()).isInstanceOf(AssertionError.class);
+        assertThat(again.completions()).isOne();
+    }
+
+    @Test
+    void orOfOneThatGoesOn() {
+        deploy(MERGER.replace("sync(a, m)", REJOINING_FILTERS), FOLDED);
+        Service other = cluster.open("a", "other");
+        stream(400);
+        assertThat(cluster.count("balloted_shares")).isPositive();
+        cluster.host(HUB).paused = true;
+        stream(2 * ONE_WAY_MILLIS);
+
+        other.put(Service.item(-1));
+        stream(3000);
+
+        assertThat(other.completions()).isOne();
     }
 
     @Test
@@ -222,7 +253,11 @@ class BallotsTest {
     }
 
     private void deploy(String placement) {
-        cluster = new Lockstep(MERGER, placement);
+        deploy(MERGER, placement);
+    }
+
+    private void deploy(String definition, String placement) {
+        cluster = new Lockstep(definition, placement);
         cluster.spread(2 * ONE_WAY_MILLIS);
         writer = cluster.open("a", "writer");
         reader = cluster.open("out");
@@ -232,6 +267,15 @@ class BallotsTest {
 
     private void stream(int millis) {
         cluster.run(millis, () -> writer.put(Service.item(sent++)));
+    }
+
+    /** A put that is withdrawn at once leaves the port pledged for a moment, with no step under way. */
+    private void renewPledge() {
+        Service passer = cluster.open("a", "passer");
+        cluster.run(3);
+        passer.put(Service.item(0));
+        passer.session.close();
+        cluster.run(3);
     }
 
     private long millisForAPut() {
