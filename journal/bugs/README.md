@@ -143,6 +143,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A peek renewed a dead client's lease](peek-renews-dead-lease.md) | fixed | delayed_or_refused |
 | [A proxy's reset lost a live reader's item](proxy-reset-loses-item.md) | fixed | delayed_or_refused |
 | [A low put passed high ones that were being repeated](proxy-reset-passes-priority.md) | fixed | delayed_or_refused |
+| [A take was refused while its partner's ballots were recalled](recall-hides-waiting-puts.md) | fixed | delayed_or_refused |
 | [A request was refused for a lack that was about to pass](refused-before-word-comes.md) | fixed | delayed_or_refused |
 | [A short put was refused while items went round a loop](resting-loop-refuses-put.md) | fixed | delayed_or_refused |
 | [Short takes were refused while their items waited at another site](short-take-refused-beside-far-puts.md) | fixed | delayed_or_refused |

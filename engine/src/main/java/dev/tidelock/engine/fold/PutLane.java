@@ -68,6 +68,10 @@ final class PutLane extends Lane {
 
     @Override
     public boolean hasMore() {
+        return hasUnjudged() || client.hasMore();
+    }
+
+    boolean hasUnjudged() {
         return client.offered < seqLimit();
     }
 
@@ -93,11 +97,11 @@ final class PutLane extends Lane {
     void follow() {
         forgetSettled();
         forgetWithdrawn();
-        while (way == null && hasMore()) {
+        while (way == null && hasUnjudged()) {
             passed.add(new Put(client.offered, unjudged()));
             client.offered++;
         }
-        if ((hasMore() && !isAhead()) || isFirstStopped()) {
+        if ((hasUnjudged() && !isAhead()) || isFirstStopped()) {
             fold.sifter.add(this);
         }
         publish();
@@ -108,7 +112,7 @@ final class PutLane extends Lane {
         return resultBytes > 0 && (resultBytes >= MOST_RESULT_BYTES || !fold.region.part.account.hasRoomToWait(false));
     }
 
-    /** The item that is to be judged next, if it {@linkplain #hasMore has more}. */
+    /** The item that is to be judged next, if it {@linkplain #hasUnjudged has one}. */
     Value unjudged() {
         return client.item(client.offered);
     }

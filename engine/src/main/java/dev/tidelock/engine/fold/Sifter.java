@@ -114,7 +114,7 @@ final class Sifter {
             lane.fireFirst();
             return true;
         }
-        if (!lane.hasMore() || lane.isAhead()) {
+        if (!lane.hasUnjudged() || lane.isAhead()) {
             return false;
         }
         Pipeline way = requireNonNull(lane.way);
@@ -181,7 +181,7 @@ final class Sifter {
         aside = false;
         place.leave();
         slow = judged != null && !allowance.covers(judged.tookNanos);
-        if (judged != null && lane.hasMore() && lane.unjudged().equals(item)) {
+        if (judged != null && lane.hasUnjudged() && lane.unjudged().equals(item)) {
             lane.note(judged.verdict);
             lane.client.ageUnreported = true;
         }

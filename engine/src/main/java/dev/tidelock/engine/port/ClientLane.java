@@ -202,6 +202,12 @@ public final class ClientLane extends Lane {
         return aside || recalled || isAtLimit() ? position() : Math.max(waiting.limit(), position());
     }
 
+    /** A recall ends within a round trip and a commit. Whoever sees this lane is in reach, and must refuse no partner meanwhile. */
+    @Override
+    public boolean hasMore() {
+        return recalled && waiting.limit() > position();
+    }
+
     @Override
     public Value item(long index) {
         Request put = waiting.own(index);

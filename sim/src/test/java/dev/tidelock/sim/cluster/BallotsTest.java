@@ -121,6 +121,28 @@ class BallotsTest {
         assertThat(cluster.count("recovered_copies")).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {OPEN, FOLDED})
+    void aTakeIsNotRefusedWhileItsPartnersBallotsAreRecalled(String placement) {
+        deploy(placement);
+        Service poller = cluster.open("out", "poller");
+        stream(200);
+        writer.session.close();
+        cluster.runUntil(200, () -> cluster.count("recalled_ballots") > 0);
+        cluster.host(HUB).saveMillis = 100;
+        reader.session.cancel();
+
+        int answered = writer.completions();
+        List<Value> rest =
+                IntStream.range(answered, sent + 1).mapToObj(Service::item).toList();
+        cluster.open("a", "writer").session.putAll(answered + 1, rest, Session.NO_TIMEOUT);
+        cluster.run(3 * ONE_WAY_MILLIS);
+        poller.poll(0);
+        cluster.run(1000);
+
+        assertThat(poller.hears()).containsExactly("1 completed");
+    }
+
     /** What comes first in the new session is a close, or another round. */
     @ParameterizedTest
     @ValueSource(strings = {OPEN, FOLDED})
