@@ -43,11 +43,12 @@ def _rules(sites: dict[str, str], spread: str) -> list[dict[str, Any]]:
 
 
 class Cluster:
-    def __init__(self, folder: Path, port: int, size: int, launcher: str) -> None:
+    def __init__(self, folder: Path, port: int, size: int, launcher: str, copies: int = 3) -> None:
         self.folder = folder
         self.port = port
         self.size = size
         self.launcher = launcher
+        self.copies = copies
         self.data = folder / "cluster"
         self.endpoints: list[Endpoint] = []
         self.shunned: list[str] = []  # Servers that are, or are about to be, on the failing side.
@@ -92,7 +93,8 @@ class Cluster:
                     bench.kill()
 
     async def up(self) -> None:
-        await self.must("up", "--servers", str(self.size), "--sites", "a,b,c", "--faults",
+        founding = ["--copies", str(self.copies)] if self.copies != 3 and not self.endpoints else []
+        await self.must("up", "--servers", str(self.size), "--sites", "a,b,c", "--faults", *founding,
                         "--rtt", "a-b=4ms,a-c=10ms,b-c=12ms", "--dir", str(self.data), "--port", str(self.port))
         self.endpoints = self.endpoints or [Endpoint(name, entry["http"]) for name, entry in self.servers().items()]
 

@@ -1,0 +1,1 @@
+"""The audit of features that are used together."""

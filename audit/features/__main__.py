@@ -1,0 +1,131 @@
+"""Drives connectors with all the newer features through faults, changes, moves and backups, and judges the record.
+
+It then restores backups from amid that run into other clusters, goes on there, and judges those records too.
+"""
+
+import argparse
+import asyncio
+import os
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from random import Random
+
+from blackbox.cluster import TIDELOCK, Cluster, Stuck
+from blackbox.faults import Plan, inject_faults
+from blackbox.record import Finding, Record
+
+from . import haul, mail, pairs, streams, topic
+from .libraries import COMMANDS, Puppet
+from .lines import Scene
+from .performance import inherit, judge, perform
+from .record import Op, save
+from .stage import Play
+from .upkeep import Backup, Operator
+
+PLAYS = {play.name: play for play in (topic.TOPIC, mail.CALLS, mail.LETTERS, haul.HAUL, pairs.PAIRS, streams.RING,
+                                      streams.STREAM)}
+FAULTS = ["kill", "pause", "terminate", "cut-server", "cut-site", "deafen-server", "empty-disk", "old-disk", "kill-all",
+          "pause-three"]
+
+
+def _options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="audit/together", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=0, help="of faults; each kind happens at least once")
+    parser.add_argument("--faults", nargs="*", default=FAULTS, metavar="KIND", help="as for audit/run")
+    parser.add_argument("--plays", nargs="+", choices=PLAYS, default=list(PLAYS))
+    parser.add_argument("--servers", type=int, default=6, help="with six, servers are drained and copies converted")
+    parser.add_argument("--copies", type=int, choices=[3, 5], default=3, help="at the start")
+    parser.add_argument("--restores", type=int, default=1, help="how many of the backups to go on from")
+    parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
+    return parser.parse_args()
+
+
+@asynccontextmanager
+async def _scene(folder: Path, port: int, size: int, copies: int, random: Random,
+                 findings: list[Finding]) -> AsyncIterator[Scene]:
+    folder.mkdir()
+    cluster = Cluster(folder, port, size, TIDELOCK, copies)
+    cluster.findings = findings
+    cluster.environment["TIDELOCK_JAVA_OPTS"] = f"-Xmx1g {os.environ.get('TIDELOCK_JAVA_OPTS', '')}"
+    scene = Scene(cluster, random)
+    try:
+        await cluster.up()
+        await cluster.await_health()
+        yield scene
+    except* Stuck as stuck:
+        scene.report("progress", f"the run could not finish, so its record was not judged: {stuck.exceptions[0]!r}")
+        (folder / "status.json").write_bytes((await scene.once("status", {}, 10)).body)
+    finally:
+        await cluster.down()
+        save(scene.ops, folder / "record.jsonl")
+
+
+async def _first_run(scene: Scene, plays: list[Play], options: argparse.Namespace) -> list[Backup]:
+    operator = Operator(scene, plays)
+    await operator.deploy()
+
+    async def trouble() -> None:
+        await asyncio.sleep(10)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(operator.work())
+            if options.faults:
+                await inject_faults(scene.cluster, Record(), Plan([], options.faults, options.seconds, []),
+                                    Random(options.seed))
+            else:
+                await asyncio.sleep(options.seconds)
+            operator.working = False
+        print(f"  The operator's calls, with their status or exit code: {dict(sorted(operator.deeds.items()))}")
+
+    puppets = {language: await Puppet.start(scene, language) for language in COMMANDS}
+    try:
+        await perform(scene, plays, puppets, trouble())
+    finally:
+        await asyncio.gather(*(puppet.stop() for puppet in puppets.values()))
+    await judge(scene, plays)
+    return operator.backups
+
+
+async def _go_on(scene: Scene, plays: list[Play], ops: list[Op], backup: Backup) -> None:
+    await scene.cluster.must("restore", str(backup.folder))
+    await inherit(scene, ops, backup)
+    await perform(scene, plays, {}, asyncio.sleep(5))
+    await judge(scene, plays)
+
+
+async def _run(options: argparse.Namespace, folder: Path) -> list[Finding]:
+    findings: list[Finding] = []
+    backups: list[Backup] = []
+    random, plays = Random(options.seed), [PLAYS[name] for name in options.plays]
+    async with _scene(folder / "first", options.port, options.servers, options.copies, random, findings) as first:
+        backups = await _first_run(first, plays, options)
+    for backup in random.sample(backups, min(len(backups), options.restores)):
+        print(f"Going on from {backup.folder.name}", flush=True)
+        async with _scene(folder / f"from-{backup.folder.name}", options.port, 3, 3, random, findings) as scene:
+            await _go_on(scene, plays, first.ops, backup)
+    return findings
+
+
+def main() -> int:
+    options = _options()
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    folder = Path(tempfile.mkdtemp(prefix="tidelock-together-"))
+    print(f"Seed {options.seed}, in {folder}", flush=True)
+    findings = asyncio.run(_run(options, folder))
+    print(f"Broken promises: {len(findings)}")
+    if findings:
+        print(f"The records and the logs are kept in {folder}")
+    else:
+        shutil.rmtree(folder)
+    return 1 if findings else 0
+
+
+sys.exit(main())
