@@ -89,7 +89,13 @@ public final class Departures {
     private void empty(String server) {
         writer.update(edit -> begin(edit, server));
         Deadline deadline = Deadline.after(PATIENCE);
-        for (Catalog catalog = writer.committed(); !held(catalog, server).isEmpty(); catalog = writer.committed()) {
+        while (true) {
+            // Once this leader is deposed, the view moves on without its copy.
+            long seen = view.get().version();
+            Catalog catalog = writer.committed();
+            if (held(catalog, server).isEmpty()) {
+                return;
+            }
             requireLeaving(catalog, server);
             if (deadline.passed()) {
                 List<String> left = held(catalog, server).stream()
@@ -98,7 +104,7 @@ public final class Departures {
                 throw Waiting.unavailable(
                         "server " + server + " is still draining: it holds " + String.join(", ", left));
             }
-            view.awaitAfter(catalog.version(), deadline.left());
+            view.awaitAfter(seen, deadline.left());
         }
     }
 

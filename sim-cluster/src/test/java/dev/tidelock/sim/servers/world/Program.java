@@ -35,6 +35,7 @@ public final class Program extends Environment {
     private static final long WAKING_NANOS = 50_000;
     private static final long LONGEST_DELAY_MILLIS = 2000;
     private static final int MOST_NAPS = 100_000;
+    private static final int MOST_READINGS = 1_000_000;
     private static final Runnable AT_REST = Runnables.doNothing();
     private static final long SOME_EPOCH_MILLIS = 1_800_000_000_000L;
 
@@ -46,6 +47,8 @@ public final class Program extends Environment {
     private final Map<PerServer<?>, Object> values = new HashMap<>();
     private long pausedUntilNanos;
     private long diskStalledUntilNanos;
+    private long lastReadNanos;
+    private int readings;
     private int threadsMade;
     private boolean dead;
 
@@ -201,8 +204,16 @@ public final class Program extends Environment {
         }
     }
 
+    /** A thread that spins until a deadline would never end here, since it takes no time. */
     @Override
     protected long nanos() {
+        readings = lastReadNanos == world.clock.nanos() ? readings + 1 : 0;
+        lastReadNanos = world.clock.nanos();
+        if (readings >= MOST_READINGS) {
+            var spin = new AssertionError("a thread spins on the clock");
+            world.fail(spin);
+            throw spin;
+        }
         return originNanos + world.clock.nanos();
     }
 
