@@ -131,3 +131,24 @@ The elections took 70 to 100 ms after a kill, and none came without a fault. In 
 
 **Question.** With partitions, no connector is too hot for one machine. Does twice the cluster then bear twice the rate, or does something grow with the cluster: the peers of each machine, the balancer's work, or the chance that some machine is slow?
 This takes 160 two-core machines under `keyed` at 2,000,000.
+
+**It bears the rate, and not the p99.** A machine did the same work as one of 80 at 1,000,000, so nothing grew with the cluster. Both runs are of d0d370b7, on one cluster whose hosts were busy.
+
+| Load machines | Measured, s | Completed | Typical put | Slowest 1% | Mean server's cores: computing, sending, lost, idle | Packets a second | Mean load machine's cores lost, of 4 |
+|---|--:|--:|--:|--:|---|--:|--:|
+| All 84 | 120 | 1,991,000 | 48 | 16,908 | 0.46, 0.55, 0.27, 0.70 | 3,720 | 0.86 |
+| The 57 that had lost least | 150, half with the balancer off | 2,000,000 | 44 | 2,425 | 0.43, 0.56, 0.29, 0.69 | 3,900 | 0.56 |
+
+The last were last because of slower machines. In the first run, the four load machines with the longest waits were among the eight that lost 1.8 cores or more throughout.
+In the second, a load machine's p99 for a second followed what its host took from it:
+
+| Cores lost by the load machine | Seconds | Their median p99 | Share with a p99 over 250 |
+|---|--:|--:|--:|
+| Under 0.5 | 2,595 | 93 | 6% |
+| 0.5 to 1 | 865 | 104 | 7% |
+| 1 to 2 | 685 | 122 to 135 | 14% |
+| Over 2 | 130 | 221 | 47% |
+
+The first row is the servers' part: one in ten of them lost 0.7 of its two cores or more.
+
+**Wrong guess:** that the balancer's 150 to 290 moves a minute did more harm than good. In the 75 s before it was turned off, 4 to 13% of the load machines' seconds had a p99 over 250. In the 75 s after, 11 to 25% had.
