@@ -7,6 +7,7 @@ a package with no code. The Java client crashed beside Netty 4.1 or protobuf 4.3
 |---|---|---|
 | Python | The module of protoc 3.21 is committed, and a check compares it with the `.proto`. It loads with protobuf 4.21 and with PyPI's newest. | `grpcio-tools` at build time, whose output demands its own release of protobuf. Renaming `build`, which the manual of 0.3.0 names. |
 | TypeScript | `prepare`, which npm runs for a folder too. It installs the folder's own tools first, as npm does not. | Committing `dist`. |
+| TypeScript, from a git URL | A second `package.json` at the root, which builds and exports the folder. A check compares their versions and dependencies. | `#main::path:clients/typescript`, for which npm 11.19 still reads the root. |
 | Java | A second artifact, `tidelock-client-shaded`. | Shading `tidelock-client` itself. `Payload` shows protobuf's `ByteString`, which existing programs and the server use. |
 
 `ThrowawayCluster` still brings the server's own Netty and protobuf.
