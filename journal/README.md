@@ -5,6 +5,8 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 
 [bugs/](bugs/README.md) has a page for each bug, named after its symptom, and a list with their states. [attempts/](attempts) has the code of designs that were dropped.
 
+All developers, testers and reviewers that these pages mention are models.
+
 ## Connectors and their meaning
 
 - [Treo: what to accept](treo-front-end.md): which quirks of the reference compiler are kept.

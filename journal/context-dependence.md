@@ -1,5 +1,7 @@
 # The meaning of "only if it must"
 
+The manual has [today's rules](../docs/internals/semantics.md). This page has the reasons.
+
 ## Problem
 
 `lossy` must not lose while its reader waits, and a `prioritymerger` must prefer its high input. Both depend on what else could have
@@ -54,62 +56,3 @@ would then lose the item silently. So a failure gives an unknown result, and the
 Visiting states cannot cover 1,000 bays. Structure does: a buffer whose item can always leave is empty in any deadlock, which makes its
 writer ready, and so on until some step is certain. That proves every example but the token ring of `berthing`, whose states are visited;
 1,000 bays take under 0.15 s. A sequencer of 300 is proven, and one of 1,000 is undecided after 2.3 s.
-
-## Steps
-
-A **candidate** is a way for items to flow that every channel and node agrees to, and in which every value has an origin: a put, a buffer,
-a cell, a spout or a constant. A loop of syncs makes no value.
-
-1. A candidate in which a `lossy` loses is ruled out if another candidate serves the same requests, flows on all the same wires, and also
-   flows on that channel's output.
-2. A candidate that takes a `prioritymerger`'s low input is ruled out, unless the high input flows in no candidate or has a reason not to
-   flow. A reason is that of three-colouring: it traces back to a missing request, a full or empty buffer, a rule that its cells disable, or
-   flow in the same step that shuts the high input out.
-3. Any other candidate may fire, and one must. If priorities rule out every candidate of a region, rule 2 is waived there.
-
-| Connector | Waiting | Step |
-|---|---|---|
-| `lossy(a, b)` | a, b | `b` gets the item. |
-| `lossy(a, b)` | a | The item is lost. |
-| `lossy(a, x) fifo1(x, b)`, empty | a | The item is stored, never lost. |
-| `lossy(a, x) fifo1(x, b)`, full | a, b | `b` gets the old item. The new one is lost if its step comes first. |
-| `lossy(a, x) syncdrain(x, c)` | a, c | Both fire, since losing is not needed. |
-| `prioritymerger(a, b, c)` | a, b, c | `a` goes to `c`. |
-| `filter<"value > 0">(a, b)` | a, with 0 | The item is dropped, though nobody reads `b`. |
-| `sync(a, b) sync(a, b)` | a, b | None, ever: `b` cannot take from two writers. |
-
-A step is one connected firing. The exception is two firings that share no wire, neither of which is allowed without the other; that takes
-opposed priorities. A step that uses no port or buffer and changes no cell is not run, nor is one whose items are all lost on the way from a cell or a spout.
-
-### When part of a region cannot be seen
-
-An unreachable fragment, or a request or buffer that an in-doubt step holds, is assumed able to do anything. A step fires only if it is
-allowed whatever they hold. So `lossy` and a low input wait, and steps that do not depend on the unseen part go on.
-
-| Who competes | Served first |
-|---|---|
-| Writers of a node, and clients of a port | The one that has waited longest. A client whose item cannot flow holds up no other client. |
-| Outputs of a router | The one whose reader has waited longest. |
-| Rules of an `#RBA` atom | The next one, in turn, that can fire. |
-| A spout or a cell against waiting writers | It goes behind all that were waiting when it last fired. |
-
-| Verdict | Meaning |
-|---|---|
-| none | Proven, from the connector's structure or by visiting every state. |
-| proven | A run of allowed steps, with real items, ends in one. It is the shortest unless there were too many states to tell. |
-| undecided | The budget ran out, or the answer depends on items in a way that the analysis cannot follow. |
-
-A `delay` counts as a fifo, since its time passes. With a `join` or `jobs`, only the structure is used, so the verdict is none or undecided.
-
-The analysis also lists ports that are proven never to fire, and warns of priority mergers that oppose each other. A port that is not
-listed may still never fire. The items that it tries are made from the fields and constants in the connector's expressions.
-
-### How it is tested
-
-`verify` holds a naive reference that builds each region's whole product. Seeded tests run random connectors against it, whole and cut at
-random. They check that every step fired is allowed, that one fires whenever one is allowed, and that a step stays allowed whatever the
-parts that it did not rely on hold. The suite runs 5,000 connectors. This runs a million:
-
-    mvn -B -Dquick -pl sim -am package -Dsurefire.failIfNoSpecifiedTests=false -Dtest=AgreementTest -Dcases=1000000 -Dtest.timeout=9h -Dsurefire.timeout=0
-
-A failure prints its seed, which `-DfirstSeed=SEED -Dcases=1` replays.

@@ -1,6 +1,6 @@
 # Where the manual of 0.4.0 promised too little, or disagreed with itself
 
-A model that listed the promises of 0.4.0 found 25 such places. A promise stays as strong as the brief's, and whatever breaks it is a [known issue](../README.md#known-issues).
+A model that listed the promises of 0.4.0 found 25 such places. A promise stays as strong as it was first made, and whatever breaks it is a [known issue](../README.md#known-issues).
 
 | Subject | Outcome |
 |---|---|
@@ -19,4 +19,4 @@ A model that listed the promises of 0.4.0 found 25 such places. A promise stays 
 | Unstated: stale repeats, held timeouts, a `join`'s items, restored step ids, JSON fields | All are now in the manual. |
 | Kept outcomes | Unchanged. `--forget` is an operator's order, and a worker's name is erased only if it has taken nothing but jobs. |
 | Capacity | Unchanged, and **less than "only the disk limits its bytes"**: a backlog takes 400 bytes of heap for each MiB, and open groups and jobs take heap too. Writers then wait. |
-| Neighbours | Unchanged, and **less than the brief's "knows only its neighbours"**: messages stay between neighbours, but a fragment mirrors its subtree, or in a [mesh](meshes.md) all that its steps may touch. |
+| Neighbours | Unchanged, and **less than the aim that a fragment "knows only its neighbours"**: messages stay between neighbours, but a fragment mirrors its subtree, or in a [mesh](meshes.md) all that its steps may touch. |

@@ -136,6 +136,6 @@ Later ranges found more. `SimulationTest` runs a seed or more of each row.
 | 2055891 | A `lossy` could pass its item only into a failing expression before a closed buffer. The reference would lose it, but no failure may drop an item silently. | The oracle's |
 | 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | The oracle's. A first excuse was [judged too weak](changed-tests.md). It now holds only if the logs show a step at each end of that firing. |
 
-Firing the last kind together would turn such a refusal into a loss. The [rules](context-dependence.md#steps) forbid that, as they did in 0.4.0, and `AgreementTest` fails an automaton that does it. So the two oracles had contradicted each other.
+Firing the last kind together would turn such a refusal into a loss. The [rules](../docs/internals/semantics.md#steps) forbid that, as they did in 0.4.0, and `AgreementTest` fails an automaton that does it. So the two oracles had contradicted each other.
 
 Mixed seeds 3,100,000 to 3,119,999 all passed on c8abb455.

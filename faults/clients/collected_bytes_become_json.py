@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""`collect` gets back the items that a client took (docs/cli.md), and values arrive as they were sent (interface.md,
-HTTP). A reader dies with opaque bytes and a JSON object. They are collected and put back, as `collect --help` shows.
+"""`collect` gets back the items that a client took (docs/cli.md), and values arrive as they were sent (docs/api.md).
+A reader dies with opaque bytes and a JSON object. They are collected and put back, as `collect --help` shows.
 The next reader must get the same two items, or else `collect` must refuse and keep them. With `--control` both are
 JSON."""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One party writes a 64-bit id as N.0. It joins the group of N, or is refused, but never joins another id's group
-(promises K4 and K6: 1 and 1.0 are one key). `--control` writes it as N."""
+(1 and 1.0 are one key). `--control` writes it as N."""
 
 import json
 from urllib.request import urlopen

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A key that fails is treated as any failing expression (K4), so of several items only the one at fault is blamed
-(K17).
+"""A key that fails is treated as any failing expression, so of several items only the one at fault is blamed.
 
 Each order is given a berth from a pool, and the pair becomes a job, or enters a join, under a key. --way stored: the
 orders come from a fifo, and five of them lack the key's field. They must become the dead letters, and all five berths

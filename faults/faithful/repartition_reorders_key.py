@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""An accepted change gives each held item a fate that the old connector or the new would have given it (interface.md,
-Command line), which includes an order that both guarantee. Here every connector keeps one berth's events in order.
+"""An accepted change gives each held item a fate that the old connector or the new would have given it
+(docs/operations.md), which includes an order that both guarantee. Here every connector keeps one berth's events
+in order.
 
 Filters share the berths between two queues that lead to one port. A change moves the threshold while berth 4 has events
 in the first queue, and its later events go by the second. With --way writer, a port leaves a shared queue in one change

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An accepted change gives each held item a fate that the old connector or the new would have given it (interface.md,
-Command line). Every connector here keeps a payment of 1,000 from `out` for at least an hour.
+"""An accepted change gives each held item a fate that the old connector or the new would have given it
+(docs/operations.md). Every connector here keeps a payment of 1,000 from `out` for at least an hour.
 
 --way lanes: one change shortens the delay for small payments, and sends large ones to `review` instead.
 --way steps: two delays in a row swap their times in two changes, the longer time first. In one change that is refused.

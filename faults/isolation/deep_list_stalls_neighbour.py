@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A connector flattens a list that is within the limits on size and depth. A queue beside it goes on (promise Q1).
+"""A connector flattens a list that is within the limits on size and depth. A queue beside it goes on.
 `--way jobs` has the expression as a key, and `--way filter` as a filter. `--control` nests the list twice only."""
 
 import sys

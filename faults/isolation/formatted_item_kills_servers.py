@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Whatever a connector's clients do within the limits, no server dies and other connectors go on (Q1). An expression
-that passes a limit fails, and its item becomes a dead letter (K15).
+"""Whatever a connector's clients do within the limits, no server dies and other connectors go on. An expression
+that passes a limit fails, and its item becomes a dead letter.
 
 A transformer behind a fifo writes a field into a text with `format`. One put of under 2 MiB has a list of large numbers
 in that field, each of which `%s` writes with 309 digits.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Joins of 256 inputs get items with new keys at one input until they wait, and then another connector filters items of
-2 MB. No server dies, and the groups leave half the heap free (promises Q1 and Q10). `--control` gives the joins two
+2 MB. No server dies, and the groups leave half the heap free. `--control` gives the joins two
 inputs.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""However many handovers there were, a timer is late by one commit at most (K3; README, Known issues).
+"""However many handovers there were, a timer is late by one commit at most (docs/known-issues.md).
 
 Sites are 40 ms apart, and no server fails. A wait of 50 s begins, and its shard is handed over `--handovers` times.
 With `--way retry` the wait is a job's `retryMs`. With `--way purge` it is a `delay`, and after the handovers another

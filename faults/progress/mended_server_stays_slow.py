@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server that clients could not reach leads again once they can, whoever its peers' clients are (F7).
+"""A server that clients could not reach leads again once they can, whoever its peers' clients are.
 
 A firewall hides it until it is demoted, and the readers that missed it leave. One client stays at another server.
 With `--way stream` that is a plain stream of ports.proto, which need not heed `next_leader`. With `--way standby` it is

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`dead retry` pauses a connector only as a change does, so on a healthy cluster its other steps go on within a few
-commits (W1, K20), and a timeout gets its answer promptly (O17).
+commits, and a timeout gets its answer promptly.
 
 A `jobs` has made 2,000 small letters, which came from `out` and `failed` in turn. While they go back, a client puts to
 and takes from a plain fifo of the same connector.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A step that is enabled within reachable parts completes within a few round trips (W1, B5), and a take is not refused
-while what it asks for is there all the time (O19). So `work` gives a waiting job, however busy `result` is.
+"""A step that is enabled within reachable parts completes within a few round trips, and a take is not refused
+while what it asks for is there all the time. So `work` gives a waiting job, however busy `result` is.
 
 A `jobs` runs at site a, and its `result` port at site b, 30 ms away. Twenty workers hold a job each and renew their
 leases, 200 times a second in all. More jobs wait, and another worker asks for them, five times with a timeout of 5 s.

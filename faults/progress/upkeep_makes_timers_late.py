@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""On a healthy cluster a `delay` is at most 50 ms late (K3).
+"""On a healthy cluster a `delay` is at most 50 ms late.
 
 An item enters a delay of 30 s. Long before it is due, an operator drops twenty dead letters of another buffer, one by
 one (--way drop), or purges that buffer twenty times (--way purge). No server fails.

@@ -1,6 +1,6 @@
 # A forced undeploy did not count the items on their way
 
-**Found by** the developer who made [`--force` end a connector that cannot drain](undeploy-refused-after-recover.md).
+**Found by** the model developer who made [`--force` end a connector that cannot drain](undeploy-refused-after-recover.md).
 
 **How it showed.** With the reading half of a buffer lost or deaf, `undeploy --force` dropped acknowledged items and reported none.
 

@@ -2,7 +2,7 @@
 
 This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
-**Found by** the developer of [the fix for overlapping handlers](handlers-overlap.md), by reading. The developer of this fix found the last two cases.
+**Found by** the model developer of [the fix for overlapping handlers](handlers-overlap.md), by reading. The developer of this fix found the last two cases.
 
 | How it showed | Cause | Test in `CallersTest` |
 |---|---|---|

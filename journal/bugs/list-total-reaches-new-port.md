@@ -1,6 +1,6 @@
 # A new port got old items inside a running total
 
-**Found by** the developer of [the rule for totals](items-pass-for-totals.md), who left it out (`faults/faithful/list_total_reaches_new_port.py`).
+**Found by** the model developer of [the rule for totals](items-pass-for-totals.md), who left it out (`faults/faithful/list_total_reaches_new_port.py`).
 
 **How it showed.** A `readwrite` collected its items in a list, and a mask stood between it and its reader. One change put the mask in front as well and added a port, which got the unmasked items.
 

@@ -1,6 +1,6 @@
 # An expression for another reader moved across a held item
 
-**Found by** the developer of [the fix for side checks](moved-check-skips-holder.md), who left it out (`faults/faithful/moved_expression_skips_holder.py`).
+**Found by** the model developer of [the fix for side checks](moved-check-skips-holder.md), who left it out (`faults/faithful/moved_expression_skips_holder.py`).
 
 **How it showed.** A queue held an item without `tonnes`. Behind it, a transformer for a second reader read that field, so the item was due for `dead-letter`. A change moved the transformer in front of the queue,
 where it would have refused the put. The first reader got the item.

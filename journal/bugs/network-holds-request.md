@@ -1,6 +1,6 @@
 # A request that the network held acts after `resume` or `forget`
 
-**Found by** the developers, as what [the generations](put-fires-after-resume.md) leave (`faults/exactly_once/network_holds_request.py`). No server alone could fix it.
+**Found by** the model developers, as what [the generations](put-fires-after-resume.md) leave (`faults/exactly_once/network_holds_request.py`). No server alone could fix it.
 
 **How it shows.** A relay holds an HTTP put. Its client repeats it elsewhere, and erases its name. The relay lets go, and the item arrives a second time.
 

@@ -2,7 +2,7 @@
 
 **Since then:** [Requests carry their generation](../requests-carry-generations.md) in place of a date, and [admin changes name their version](../admin-versions.md).
 
-**Found by** the developers, as what [the dating of requests](age-after-a-stall.md) left (`faults/exactly_once/put_fires_after_brief_stall.py`).
+**Found by** the model developers, as what [the dating of requests](age-after-a-stall.md) left (`faults/exactly_once/put_fires_after_brief_stall.py`).
 
 **How it showed.** A follower was paused for 4 ms and sent a put, and its client resumed at the leader. In 125 of 200 trials the resume called the `seq` unused, and the put then fired.
 

@@ -1,6 +1,6 @@
 # A put fired after a `resume` over gRPC
 
-**Found by** the developers, as what [the pause before HTTP's `resume`](put-fires-after-brief-stall.md) left.
+**Found by** the model developers, as what [the pause before HTTP's `resume`](put-fires-after-brief-stall.md) left.
 
 **How it showed** (`faults/exactly_once/put_fires_after_stream_resume.py`). A follower was paused for 4 ms and sent an HTTP put, and a stream resumed the name at the leader. In 40 of 200 trials
 `opened` called the `seq` unused, and the put then fired.

@@ -1,6 +1,6 @@
 # A crashed copy with no witness waited for the third
 
-**Found by** the developer who [kept witnesses away from the partner's site](healed-site-is-shunned.md) (`faults/progress/restart_while_site_is_cut.py --servers 4 --fault kill`). 0.2.0 served there.
+**Found by** the model developer who [kept witnesses away from the partner's site](healed-site-is-shunned.md) (`faults/progress/restart_while_site_is_cut.py --servers 4 --fault kill`). 0.2.0 served there.
 
 **How it showed.** With site c cut off, the server at b was killed and started again. Its shards waited for c, since the only spare server was at a, with the partner. Any cluster of three servers did the same.
 

@@ -1,6 +1,6 @@
 # `trace` did not count the steps of a deployment that it never polled
 
-**Found by** the developer of [the first fix](trace-hides-missed-steps.md), by reading.
+**Found by** the model developer of [the first fix](trace-hides-missed-steps.md), by reading.
 
 **How it showed.** With the tracer held up while a connector was changed, undeployed and deployed again, the steps in between were neither shown nor counted.
 

@@ -1,6 +1,6 @@
 # A library of 0.2.0 got an error at a port that had changed direction
 
-- **Found by** the developer of [the fix for such ports](turned-port-hides-outcome.md), by reading.
+- **Found by** the model developer of [the fix for such ports](turned-port-hides-outcome.md), by reading.
 - **How it showed.** A proxy lost the answer to a Java client of 0.2.0, and the port was turned round before the client came back. It got `WRONG_DIRECTION` for an operation that had fired.
 - **Cause.** A stream's `open` did not say its direction, and those libraries send nothing more until `opened` has told them theirs.
 - **Fix, for readers.** Only a reader sets `accepts_feeds`, so that counts as its direction. A name with nothing kept there still gets `WRONG_DIRECTION`.

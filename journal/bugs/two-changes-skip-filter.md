@@ -1,6 +1,6 @@
 # Two changes let held items skip a filter
 
-**Found by** the developer who fixed [the moved filter](moved-filter-is-skipped.md) (`faults/faithful/two_changes_skip_filter.py`).
+**Found by** the model developer who fixed [the moved filter](moved-filter-is-skipped.md) (`faults/faithful/two_changes_skip_filter.py`).
 
 **How it showed.** One change added a filter before a buffer, and a second removed the same filter behind it. The held items passed neither.
 

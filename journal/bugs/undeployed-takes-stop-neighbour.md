@@ -1,6 +1,6 @@
 # Kept takes of undeployed connectors stopped a neighbour
 
-**Found by** the fixer of [unreserved memory](../unreserved-memory.md), with `faults/isolation/memory_soak.py --load wide_rounds`. `faults/isolation/undeployed_takes_stop_neighbour.py` is the short form.
+**Found by** the model fixer of [unreserved memory](../unreserved-memory.md), with `faults/isolation/memory_soak.py --load wide_rounds`. `faults/isolation/undeployed_takes_stop_neighbour.py` is the short form.
 
 **How it showed.** Readers of many connectors took large items and never said `done`. The connectors were undeployed with `--force`. A take at another connector of the shard was still refused. Nothing was lost.
 
