@@ -42,19 +42,21 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--plays", nargs="+", choices=PLAYS, default=list(PLAYS))
     parser.add_argument("--servers", type=int, default=6, help="with six, servers are drained and copies converted")
     parser.add_argument("--copies", type=int, choices=[3, 5], default=3, help="at the start")
+    parser.add_argument("--heap", default="1g", help="of each server")
+    parser.add_argument("--large", type=float, default=0.02, help="the share of items that have up to 80 KB")
     parser.add_argument("--restores", type=int, default=1, help="how many of the backups to go on from")
     parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
     return parser.parse_args()
 
 
 @asynccontextmanager
-async def _scene(folder: Path, port: int, size: int, copies: int, random: Random,
+async def _scene(options: argparse.Namespace, folder: Path, size: int, copies: int, random: Random,
                  findings: list[Finding]) -> AsyncIterator[Scene]:
     folder.mkdir()
-    cluster = Cluster(folder, port, size, TIDELOCK, copies)
+    cluster = Cluster(folder, options.port, size, TIDELOCK, copies)
     cluster.findings = findings
-    cluster.environment["TIDELOCK_JAVA_OPTS"] = f"-Xmx1g {os.environ.get('TIDELOCK_JAVA_OPTS', '')}"
-    scene = Scene(cluster, random)
+    cluster.environment["TIDELOCK_JAVA_OPTS"] = f"-Xmx{options.heap} {os.environ.get('TIDELOCK_JAVA_OPTS', '')}"
+    scene = Scene(cluster, random, options.large)
     try:
         await cluster.up()
         await cluster.await_health()
@@ -103,11 +105,11 @@ async def _run(options: argparse.Namespace, folder: Path) -> list[Finding]:
     findings: list[Finding] = []
     backups: list[Backup] = []
     random, plays = Random(options.seed), [PLAYS[name] for name in options.plays]
-    async with _scene(folder / "first", options.port, options.servers, options.copies, random, findings) as first:
+    async with _scene(options, folder / "first", options.servers, options.copies, random, findings) as first:
         backups = await _first_run(first, plays, options)
     for backup in random.sample(backups, min(len(backups), options.restores)):
         print(f"Going on from {backup.folder.name}", flush=True)
-        async with _scene(folder / f"from-{backup.folder.name}", options.port, 3, 3, random, findings) as scene:
+        async with _scene(options, folder / f"from-{backup.folder.name}", 3, 3, random, findings) as scene:
             await _go_on(scene, plays, first.ops, backup)
     return findings
 

@@ -21,6 +21,7 @@ class Scene:
 
     cluster: Cluster
     random: Random
+    large: float  # The share of items that have tens of kilobytes.
     ops: list[Op] = field(default_factory=list)
 
     def report(self, rule: str, text: str) -> None:

@@ -56,7 +56,7 @@ class Stage:
     def item(self, keys: int = 20) -> Json:
         random = self.scene.random
         return {"id": uuid4().hex[:12], "key": f"k{int(keys * random.random() ** 2)}", "n": random.randrange(100),
-                "pad": random.randbytes(random.choice([4] * 30 + [500, 20_000])).hex()}
+                "pad": random.randbytes(random.randrange(40_000) if random.random() < self.scene.large else 4).hex()}
 
     def line(self, connector: str, port: str, client: str) -> Line:
         return Line(self.scene, connector, port, client)
