@@ -4,7 +4,8 @@ import dev.tidelock.net.Loop;
 
 /**
  * Gives disk space back when the log alone would not. Only a snapshot frees chunks and records, and a copy that drains a backlog
- * or has fallen quiet may never log enough for the next. So this asks {@link Snapshots} for one. It belongs to the loop.
+ * or has fallen quiet may never log enough for the next. So this asks {@link Snapshots} for one. Each round also trims the files that
+ * wait to be written over. It belongs to the loop.
  */
 final class Compaction {
     /** A copy is quiet if it would take more rounds than this to log enough for a snapshot. */
@@ -36,6 +37,8 @@ final class Compaction {
 
     private void beginRound() {
         setAlarm();
+        snapshots.trimSpares();
+        run.offLoop(run.setting.writer, run.storage.log()::trimSpares);
         run.onMachineStrand(() -> {
             boolean unused = run.storage.chunks().hasUnused(run.setting.machine.chunks());
             run.post(() -> endRound(unused));

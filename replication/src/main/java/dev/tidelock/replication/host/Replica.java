@@ -310,8 +310,13 @@ public final class Replica implements Group {
 
     @Override
     public void setShortOfSpace(boolean isShort, long freeBytes) {
+        boolean becomesShort = isShort && !setting.shortOfSpace;
         setting.freeBytes = freeBytes;
         setting.shortOfSpace = isShort;
+        Run present = run;
+        if (becomesShort && present != null) {
+            present.trimSpares();
+        }
     }
 
     @Override

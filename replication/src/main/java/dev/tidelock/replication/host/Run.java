@@ -140,6 +140,11 @@ final class Run implements Host {
         step(raft::leave);
     }
 
+    /** From any thread. */
+    void trimSpares() {
+        post(snapshots::trimSpares);
+    }
+
     void tick() {
         step(raft::tick);
     }

@@ -146,7 +146,7 @@ final class SnapshotFetch {
         }
         if (run.setting.shortOfSpace) {
             // Chunks that the group is done with must not keep out their successors, which a majority has.
-            run.storage.chunks().sweep(listed, run.storage.chunks().mark());
+            run.storage.chunks().sweep(listed, run.storage.chunks().mark(), false);
         }
         CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing, checkpoint.index());
         running.gathering = gathering;

@@ -120,8 +120,16 @@ final class Snapshots {
                     if (shrinksLog) {
                         run.post(run.raft::shrinkLog);
                     }
+                    if (run.setting.shortOfSpace) {
+                        store.trimSpare(false);
+                    }
                     if (sweeps && index == store.index()) {
-                        run.storage.chunks().sweep(Sets.union(state.chunks(), run.setting.machine.chunks()), mark);
+                        run.storage
+                                .chunks()
+                                .sweep(
+                                        Sets.union(state.chunks(), run.setting.machine.chunks()),
+                                        mark,
+                                        !run.setting.shortOfSpace);
                     }
                 } catch (IOException e) {
                     // The log still holds everything that no snapshot does.
@@ -129,6 +137,18 @@ final class Snapshots {
                 }
                 run.post(() -> taking = false);
             });
+        });
+    }
+
+    /** Deletes the files that were kept to be written over, as far as they have not been needed lately or space is short. */
+    void trimSpares() {
+        run.offLoop(writer, () -> {
+            try {
+                store.trimSpare(!run.setting.shortOfSpace);
+                run.storage.chunks().trimSpares(!run.setting.shortOfSpace);
+            } catch (IOException e) {
+                LOG.warn("Cannot delete a spare file of {}: {}", run.setting.groupId, e.getMessage());
+            }
         });
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.replication.storage;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
@@ -11,6 +12,7 @@ import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.net.environment.PerServer;
 import dev.tidelock.replication.Chunks;
+import dev.tidelock.replication.storage.SpareChunks.Spare;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -33,12 +36,16 @@ import org.slf4j.LoggerFactory;
  * A copy's immutable files, each named by its SHA-256, which snapshots list in place of their content. A file gets its name
  * only when its content is saved, and {@link #sync} saves the names. Any thread may call. Only the methods that can throw
  * wait for the disk, and {@link #close}.
+ *
+ * <p>A swept file may be written over, once its old name cannot come back and nobody can be reading it unchecked.
  */
 public final class ChunkStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkStore.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{64}");
     private static final String DRAFT = "draft-";
     private static final int BLOCK_BYTES = 128 << 10;
+    private static final int STAYS = -1;
+    private static final Stored FOUND = new Stored(0, 0);
 
     /** Shared, since a closed store may still be writing a draft beside its successor. */
     private static final PerServer<AtomicLong> DRAFTS = new PerServer<>(AtomicLong::new);
@@ -51,13 +58,17 @@ public final class ChunkStore implements Closeable {
     /** Held while a name comes or goes, so that {@link #stored} agrees with the folder. It is taken before this. */
     private final Object naming = new Object();
 
+    private final SpareChunks spares = new SpareChunks();
     private volatile boolean closed;
 
-    // Guarded by this, which is never held while the disk works. For each file, the mark at which it was last put or
-    // renewed.
-    private final Map<HashCode, Long> stored = new HashMap<>();
+    /** @param reusableBytes its size if this store wrote it and never gave it a second name, and otherwise 0 */
+    private record Stored(long renewedAtMark, int reusableBytes) {}
+
+    // Guarded by this, which is never held while the disk works.
+    private final Map<HashCode, Stored> stored = new HashMap<>();
     private final Set<HashCode> unreadable = new HashSet<>();
     private final Multiset<HashCode> pinned = HashMultiset.create();
+    private final Multiset<HashCode> beingRead = HashMultiset.create();
     private long marks;
 
     /** Reads no file, so it is quick however much there is. */
@@ -68,7 +79,7 @@ public final class ChunkStore implements Closeable {
         for (Path path : disk.list(directory)) {
             String name = path.getFileName().toString();
             if (NAME.matcher(name).matches()) {
-                stored.put(HashCode.fromString(name), 0L);
+                stored.put(HashCode.fromString(name), FOUND);
             } else if (name.startsWith(DRAFT)) {
                 disk.remove(path);
             }
@@ -83,18 +94,23 @@ public final class ChunkStore implements Closeable {
     public HashCode put(byte[] content) throws IOException {
         HashCode hash = nameOf(content);
         requireOpen();
-        Path draft = directory.resolve(DRAFT + "%019d".formatted(DRAFTS.get().incrementAndGet()));
+        Path draft = Objects.requireNonNullElseGet(spares.take(content.length), this::newDraft);
         try {
             try (Disk.File file = disk.openToWrite(draft)) {
+                file.truncate(content.length);
                 file.write(0, ByteBuffer.wrap(content));
                 file.sync();
             }
-            publish(draft, hash);
+            publish(draft, hash, content.length);
         } catch (IOException | RuntimeException e) {
             disk.delete(draft);
             throw e;
         }
         return hash;
+    }
+
+    private Path newDraft() {
+        return directory.resolve(DRAFT + "%019d".formatted(DRAFTS.get().incrementAndGet()));
     }
 
     /** See {@link Chunks#putPiece}. Pieces may be repeated. */
@@ -130,7 +146,7 @@ public final class ChunkStore implements Closeable {
             file.sync();
         }
         var _ = readVerified(draft, hash, 0, 0);
-        publish(draft, hash);
+        publish(draft, hash, 0);
     }
 
     /** A file that cannot be read, or is {@linkplain DamagedException damaged}, counts as absent until it is put or read. */
@@ -155,7 +171,7 @@ public final class ChunkStore implements Closeable {
             requireOpen();
             try {
                 byte[] content = readVerified(path(hash), hash, offset, mostBytes);
-                add(hash);
+                add(hash, 0);
                 return content;
             } catch (IOException e) {
                 if (noteUnreadable(hash)) {
@@ -169,13 +185,27 @@ public final class ChunkStore implements Closeable {
     /** See {@link Chunks#readUnchecked}. */
     public List<byte[]> readUnchecked(HashCode hash, List<Chunks.Range> ranges) throws IOException {
         List<byte[]> parts = new ArrayList<>(ranges.size());
+        if (!beginRead(hash)) {
+            throw missingOrDamaged(path(hash));
+        }
         try (Disk.File file = disk.openToRead(path(hash))) {
             for (Chunks.Range range : ranges) {
                 parts.add(new byte[range.to() - range.from()]);
                 file.read(range.from(), ByteBuffer.wrap(parts.getLast()));
             }
+        } finally {
+            endRead(hash);
         }
         return parts;
+    }
+
+    /** Returns whether the file is here. If so, nothing writes over it until {@link #endRead}. */
+    private synchronized boolean beginRead(HashCode hash) {
+        return contains(hash) && beingRead.add(hash);
+    }
+
+    private synchronized void endRead(HashCode hash) {
+        beingRead.remove(hash);
     }
 
     private byte[] readVerified(Path path, HashCode hash, int offset, int mostBytes) throws IOException {
@@ -193,7 +223,11 @@ public final class ChunkStore implements Closeable {
                 }
             }
         }
-        throw new DamagedException(path + " is missing or damaged");
+        throw missingOrDamaged(path);
+    }
+
+    private static DamagedException missingOrDamaged(Path path) {
+        return new DamagedException(path + " is missing or damaged");
     }
 
     private static void hashRange(Disk.File file, long from, long to, Hasher hasher) throws IOException {
@@ -207,7 +241,7 @@ public final class ChunkStore implements Closeable {
 
     /** Returns whether the file is here. If so, it counts as put now. */
     public synchronized boolean renew(HashCode hash) {
-        return stored.replace(hash, mark()) != null;
+        return stored.computeIfPresent(hash, (_, file) -> new Stored(mark(), file.reusableBytes)) != null;
     }
 
     /** No sweep deletes these until the result is run, once. */
@@ -244,14 +278,51 @@ public final class ChunkStore implements Closeable {
                 .anyMatch(hash -> !inUse.contains(hash) && !pinned.contains(hash));
     }
 
-    /** Deletes the files that are not in use, unless they are pinned or have been put since the mark. */
-    public void sweep(Set<HashCode> inUse, long mark) throws IOException {
-        for (HashCode hash : Sets.difference(known(), inUse)) {
-            synchronized (naming) {
-                requireOpen();
-                if (release(hash, mark) && disk.kind(path(hash)) == Disk.Kind.FILE) {
-                    disk.remove(path(hash));
+    /**
+     * Drops the files that are not in use, unless they are pinned or have been put since the mark.
+     *
+     * @param keepsSpares whether some may stay to be written over, until {@link #trimSpares}
+     */
+    public void sweep(Set<HashCode> inUse, long mark, boolean keepsSpares) throws IOException {
+        long roomBytes = keepsSpares ? spares.roomBytes() : 0;
+        List<Spare> renamed = new ArrayList<>();
+        try {
+            for (HashCode hash : Sets.difference(known(), inUse)) {
+                synchronized (naming) {
+                    requireOpen();
+                    int reusableBytes = release(hash, mark);
+                    if (reusableBytes == STAYS || disk.kind(path(hash)) != Disk.Kind.FILE) {
+                        continue;
+                    }
+                    if (reusableBytes > 0 && reusableBytes <= roomBytes) {
+                        roomBytes -= reusableBytes;
+                        renamed.add(new Spare(newDraft(), reusableBytes));
+                        disk.rename(path(hash), renamed.getLast().path());
+                    } else {
+                        disk.remove(path(hash));
+                    }
                 }
+            }
+            if (!renamed.isEmpty()) {
+                // A power cut must not give an old name to new content.
+                disk.syncDirectory(directory);
+            }
+        } catch (IOException e) {
+            removeDrafts(Lists.transform(renamed, Spare::path));
+            throw e;
+        }
+        renamed.forEach(spares::add);
+    }
+
+    /** Deletes the spare files beyond what was put since the last call but one, or all. */
+    public void trimSpares(boolean keepsAny) throws IOException {
+        removeDrafts(spares.endRound(keepsAny));
+    }
+
+    private void removeDrafts(List<Path> drafts) throws IOException {
+        for (Path draft : drafts) {
+            if (disk.kind(draft) == Disk.Kind.FILE) {
+                disk.remove(draft);
             }
         }
     }
@@ -277,28 +348,44 @@ public final class ChunkStore implements Closeable {
     public boolean link(HashCode hash, ChunkStore source) throws IOException {
         synchronized (naming) {
             requireOpen();
-            boolean linked = source.contains(hash) && disk.hardLink(source.path(hash), path(hash));
+            boolean linked = source.share(hash, path(hash));
             if (linked) {
-                add(hash);
+                add(hash, 0);
             }
             return linked;
         }
+    }
+
+    private boolean share(HashCode hash, Path name) throws IOException {
+        if (!beginRead(hash)) {
+            return false;
+        }
+        try {
+            return disk.hardLink(path(hash), name);
+        } finally {
+            forbidReuse(hash);
+            endRead(hash);
+        }
+    }
+
+    private synchronized void forbidReuse(HashCode hash) {
+        stored.computeIfPresent(hash, (_, file) -> new Stored(file.renewedAtMark, 0));
     }
 
     /** Moves the chunks of a closed store's folder here, if there is one. */
     void takeOver(Path folder) throws IOException {
         if (disk.kind(folder) == Disk.Kind.DIRECTORY) {
             for (HashCode hash : namesIn(folder)) {
-                publish(folder.resolve(hash.toString()), hash);
+                publish(folder.resolve(hash.toString()), hash, 0);
             }
         }
     }
 
-    private void publish(Path file, HashCode hash) throws IOException {
+    private void publish(Path file, HashCode hash, int reusableBytes) throws IOException {
         synchronized (naming) {
             requireOpen();
             disk.rename(file, path(hash));
-            add(hash);
+            add(hash, reusableBytes);
         }
     }
 
@@ -318,13 +405,15 @@ public final class ChunkStore implements Closeable {
         }
     }
 
-    private synchronized boolean release(HashCode hash, long mark) {
-        boolean free = !pinned.contains(hash) && stored.getOrDefault(hash, 0L) < mark;
-        if (free) {
-            stored.remove(hash);
-            unreadable.remove(hash);
+    /** Returns {@link #STAYS}, or how much of the file may be written over. */
+    private synchronized int release(HashCode hash, long mark) {
+        Stored file = stored.getOrDefault(hash, FOUND);
+        if (pinned.contains(hash) || file.renewedAtMark >= mark) {
+            return STAYS;
         }
-        return free;
+        stored.remove(hash);
+        unreadable.remove(hash);
+        return beingRead.contains(hash) ? 0 : file.reusableBytes;
     }
 
     private synchronized Set<HashCode> known() {
@@ -339,8 +428,8 @@ public final class ChunkStore implements Closeable {
         return stored.containsKey(hash);
     }
 
-    private synchronized void add(HashCode hash) {
-        stored.put(hash, mark());
+    private synchronized void add(HashCode hash, int reusableBytes) {
+        stored.put(hash, new Stored(mark(), reusableBytes));
         unreadable.remove(hash);
     }
 

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Log implements Closeable {
     private static final int USUAL_SPARE_SEGMENTS = 16;
 
+    /** A disk may stall while it discards the blocks of many files, and the log's own writes wait meanwhile. */
+    private static final int SHARE_TRIMMED = 8;
+
     private final Disk disk;
     private final Path directory;
     private final long segmentBytes;
@@ -35,7 +38,7 @@ public final class Log implements Closeable {
     private final ByteBuffer staging = ByteBuffer.allocateDirect(Blocks.TRANSFER_BYTES);
 
     private long firstNeededIndex;
-    private int startedSinceRelease;
+    private int fewestSparesSinceTrim;
     private volatile long nextIndex;
 
     /** Takes over segments that follow one another, and are saved. */
@@ -131,11 +134,11 @@ public final class Log implements Closeable {
     }
 
     private Segment startSegment() throws IOException {
-        startedSinceRelease++;
         boolean reuse = obsoleteSegments() > 0;
         Path path = reuse ? detach(segments.firstEntry().getValue()) : unusedPath();
         Segment segment = Segment.create(disk, path, nextIndex, salts.nextLong());
         segments.put(nextIndex, segment);
+        fewestSparesSinceTrim = Math.min(fewestSparesSinceTrim, obsoleteSegments());
         if (!reuse) {
             disk.syncDirectory(directory);
         }
@@ -168,10 +171,15 @@ public final class Log implements Closeable {
             return;
         }
         firstNeededIndex = index;
-        // As many will be needed until the next snapshot. Deleting them has a busy disk discard their blocks, and find
-        // new ones.
-        deleteSpares(Math.max(USUAL_SPARE_SEGMENTS, startedSinceRelease));
-        startedSinceRelease = 0;
+    }
+
+    /** Deletes some of the released files, if more than usual have gone unneeded ever since the last call. */
+    public void trimSpares() throws IOException {
+        int surplus = Math.min(fewestSparesSinceTrim, obsoleteSegments()) - USUAL_SPARE_SEGMENTS;
+        if (surplus > 0) {
+            deleteSpares(obsoleteSegments() - Math.ceilDiv(surplus, SHARE_TRIMMED));
+        }
+        fewestSparesSinceTrim = obsoleteSegments();
     }
 
     /** Deletes the files that hold only released entries. */

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Checksum;
@@ -23,8 +24,10 @@ public final class SnapshotFile implements Closeable {
     private final Path path;
     private final Disk.File file;
     private final byte[] label;
+    private final Consumer<SnapshotFile> onClose;
 
-    SnapshotFile(Path path, Disk.File file, byte[] label) {
+    SnapshotFile(Path path, Disk.File file, byte[] label, Consumer<SnapshotFile> onClose) {
+        this.onClose = onClose;
         this.path = path;
         this.file = file;
         this.label = label;
@@ -72,7 +75,9 @@ public final class SnapshotFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (file) {
+            onClose.accept(this);
+        }
     }
 
     private final class State extends InputStream {

@@ -11,8 +11,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CheckedOutputStream;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * A copy's latest snapshot, in a folder named after the last entry that it covers. A new one gets that name only when
  * all of it is saved. After a failure the one before stays the latest, and another may be tried.
  *
- * <p>Any thread may read. One snapshot is written at a time.
+ * <p>Any thread may read. One snapshot is written at a time, over the files of the one before the latest if nobody has that open.
  */
 public final class SnapshotStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
@@ -37,8 +39,16 @@ public final class SnapshotStore implements Closeable {
     private final Path directory;
     private final Path drafts;
 
+    /** The open files, with their snapshots' indexes. */
+    private final Map<SnapshotFile, Long> readers = new ConcurrentHashMap<>();
+
+    /** An earlier store's reader may still have this snapshot open. */
+    private final long foundIndex;
+
     // Guarded by this.
     private long index;
+    private boolean hasSpare;
+    private boolean draftedSinceTrim;
     private boolean drafting;
     private boolean closed;
 
@@ -52,6 +62,7 @@ public final class SnapshotStore implements Closeable {
         disk.syncDirectory(directory);
         NavigableSet<Long> stored = stored();
         index = stored.isEmpty() ? 0 : stored.last();
+        foundIndex = index;
     }
 
     private NavigableSet<Long> stored() throws IOException {
@@ -84,7 +95,9 @@ public final class SnapshotStore implements Closeable {
         if (disk.kind(path) == Disk.Kind.NOTHING) {
             throw new DamagedException("the snapshot " + path + " is missing");
         }
-        return new SnapshotFile(path, disk.openToRead(path), label);
+        var file = new SnapshotFile(path, disk.openToRead(path), label, readers::remove);
+        readers.put(file, index);
+        return file;
     }
 
     /** Makes this state the latest snapshot, durably, and returns its size. */
@@ -96,6 +109,7 @@ public final class SnapshotStore implements Closeable {
                     new CheckedOutputStream(new Appending(draft), checksum), SnapshotFile.BUFFER_BYTES);
             state.writeTo(output);
             output.flush();
+            draft.cutOldBytes();
             SnapshotFile.writeHead(draft.file, checksum);
             draft.publish();
             return draft.size;
@@ -107,7 +121,12 @@ public final class SnapshotStore implements Closeable {
         requireOpen();
         checkArgument(index > this.index, "there is a snapshot at %s already", this.index);
         checkState(!drafting, "a snapshot is being written");
-        disk.delete(drafts);
+        boolean reuses = hasSpare;
+        hasSpare = false;
+        draftedSinceTrim = true;
+        if (!reuses) {
+            disk.delete(drafts);
+        }
         disk.makeDirectory(drafts);
         var draft = new Draft(index, label.clone(), disk.openToWrite(drafts.resolve(STATE)));
         drafting = true;
@@ -137,11 +156,26 @@ public final class SnapshotStore implements Closeable {
             if (!closed) {
                 disk.delete(drafts);
                 for (long earlier : stored().headSet(index)) {
-                    disk.delete(folder(earlier));
+                    if (hasSpare || earlier <= foundIndex || readers.containsValue(earlier)) {
+                        disk.delete(folder(earlier));
+                    } else {
+                        disk.move(folder(earlier), drafts);
+                        hasSpare = true;
+                    }
                 }
             }
         } catch (IOException e) {
             LOG.warn("Cannot delete an old snapshot in {}: {}", directory, e.toString());
+        }
+    }
+
+    /** Deletes the files that wait to be written over, unless they may be kept and a snapshot was begun since the last call. */
+    public synchronized void trimSpare(boolean mayKeep) throws IOException {
+        boolean keeps = mayKeep && draftedSinceTrim;
+        draftedSinceTrim = false;
+        if (hasSpare && !keeps && !closed) {
+            hasSpare = false;
+            disk.delete(drafts);
         }
     }
 
@@ -185,12 +219,17 @@ public final class SnapshotStore implements Closeable {
         }
 
         private SnapshotFile verified() throws IOException {
-            var whole = new SnapshotFile(drafts.resolve(STATE), file, label);
+            var whole = new SnapshotFile(drafts.resolve(STATE), file, label, _ -> {});
             if (verifiedSize != size) {
+                cutOldBytes();
                 whole.verify();
                 verifiedSize = size;
             }
             return whole;
+        }
+
+        private void cutOldBytes() throws IOException {
+            failStop.guard(() -> file.truncate(size));
         }
 
         private void publish() throws IOException {

@@ -2,6 +2,7 @@ package dev.tidelock.replication.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
@@ -10,11 +11,14 @@ import dev.tidelock.replication.Chunks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChunkStoreTest {
     private static final Path FOLDER = Path.of("/copy/chunks");
@@ -89,10 +93,106 @@ class ChunkStoreTest {
         var _ = store.put(CONTENT);
         long mark = store.mark();
         HashCode again = store.put(CONTENT);
-        store.sweep(Set.of(used), mark);
+        store.sweep(Set.of(used), mark, true);
 
         assertThat(Stream.of(used, unused, again, pinned).filter(new ChunkStore(disk, FOLDER)::renew))
                 .containsExactly(used, again, pinned);
+    }
+
+    @Test
+    void laterChunksAreWrittenOverSweptOnesUntilTheStoreIsAtRest() throws IOException {
+        ChunkStore store = new ChunkStore(disk, FOLDER);
+        long born = disk.times(pathOf(store.put(CONTENT))).bornMicros();
+        for (int length : new int[] {100, 170, 90}) {
+            store.sweep(Set.of(), store.mark(), true);
+            byte[] content = Arrays.copyOf(CONTENT, length);
+            HashCode hash = store.put(content);
+
+            assertThat(disk.times(pathOf(hash)).bornMicros()).isEqualTo(born);
+            assertThat(store.read(hash)).isEqualTo(content);
+        }
+        store.sweep(Set.of(), store.mark(), true);
+        store.trimSpares(true);
+        store.trimSpares(true);
+        assertThat(disk.list(FOLDER)).hasSize(1);
+        store.trimSpares(true);
+        assertThat(disk.list(FOLDER)).isEmpty();
+    }
+
+    @Test
+    void noSpareIsKeptWhileSpaceIsShort() throws IOException {
+        ChunkStore store = new ChunkStore(disk, FOLDER);
+        var _ = store.put(CONTENT);
+        store.sweep(Set.of(), store.mark(), false);
+        assertThat(disk.list(FOLDER)).isEmpty();
+
+        var _ = store.put(CONTENT);
+        store.sweep(Set.of(), store.mark(), true);
+        store.trimSpares(false);
+        assertThat(disk.list(FOLDER)).isEmpty();
+    }
+
+    @Test
+    void noNameHasAnotherChunksContentAfterAPowerCutWhicheverCallFailedBefore() throws IOException {
+        for (int seed = 0; seed < 1000; seed++) {
+            FakeDisk failing = new FakeDisk(seed, 16);
+            ChunkStore store = new ChunkStore(failing, FOLDER);
+            var _ = save(store);
+            int failingCall = seed % 20;
+            failing.inject(call -> call.number() == failingCall ? FakeDisk.Fault.ERROR : FakeDisk.Fault.NONE);
+            for (int length : new int[] {100, 170}) {
+                try {
+                    store.sweep(Set.of(), store.mark(), true);
+                    var _ = store.put(("" + length).repeat(length / 3).getBytes(UTF_8));
+                } catch (IOException _) {
+                    // The next round goes on with what is left.
+                }
+            }
+            failing.losePower();
+
+            var _ = new ChunkStore(failing, FOLDER);
+            for (Path file : failing.list(FOLDER)) {
+                assertThat(file).as("seed %s", seed).isEqualTo(pathOf(ChunkStore.nameOf(failing.readAll(file))));
+            }
+        }
+    }
+
+    @Test
+    void aFileThatIsSweptWhileItIsReadUncheckedIsNotWrittenOver() throws IOException {
+        ChunkStore store = new ChunkStore(disk, FOLDER);
+        HashCode hash = store.put(CONTENT);
+        disk.inject(call -> {
+            if (call.operation() == FakeDisk.Operation.READ) {
+                assertThatNoException().isThrownBy(() -> {
+                    store.sweep(Set.of(), store.mark(), true);
+                    var _ = store.put(new byte[CONTENT.length]);
+                });
+            }
+            return FakeDisk.Fault.NONE;
+        });
+
+        assertThat(store.readUnchecked(hash, List.of(new Chunks.Range(0, CONTENT.length))))
+                .containsExactly(CONTENT);
+        assertThat(store.renew(hash)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherStoreWritesOverAFileThatTheyShare(boolean sourceSweeps, @TempDir Path folder) throws IOException {
+        ChunkStore source = new ChunkStore(Disk.LOCAL, folder.resolve("source"));
+        ChunkStore target = new ChunkStore(Disk.LOCAL, folder.resolve("target"));
+        HashCode hash = source.put(CONTENT);
+        assertThat(target.link(hash, source)).isTrue();
+        ChunkStore sweeper = sourceSweeps ? source : target;
+        HashCode other = sweeper.put(new byte[1000]);
+        sweeper.sweep(Set.of(other), sweeper.mark(), true);
+        var _ = sweeper.put(new byte[CONTENT.length]);
+
+        assertThat((sourceSweeps ? target : source).read(hash)).isEqualTo(CONTENT);
+    }
+
+    private static Path pathOf(HashCode hash) {
+        return FOLDER.resolve(hash.toString());
     }
 
     private static HashCode save(ChunkStore store) throws IOException {

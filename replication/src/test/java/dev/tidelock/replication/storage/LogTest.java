@@ -139,7 +139,7 @@ class LogTest {
     }
 
     @Test
-    void itKeepsAsManyFilesAsItFilledSinceTheLastSnapshot() throws IOException {
+    void itKeepsReleasedFilesUntilTheyHaveGoneUnneededAndThenDeletesThemByDegrees() throws IOException {
         try (Log log = open(false)) {
             for (Entry entry : entries(1, 600)) {
                 log.append(List.of(entry));
@@ -151,6 +151,15 @@ class LogTest {
 
             log.append(entries(601, 602));
             release(log, 602);
+            int most = MoreFiles.listFiles(folder.resolve("data/log")).size();
+            assertThat(most).isGreaterThanOrEqualTo(filled);
+            log.trimSpares();
+            assertThat(MoreFiles.listFiles(folder.resolve("data/log"))).hasSize(most);
+            log.trimSpares();
+            assertThat(MoreFiles.listFiles(folder.resolve("data/log"))).hasSizeBetween(18, most - 1);
+            for (int round = 0; round < most; round++) {
+                log.trimSpares();
+            }
             assertThat(MoreFiles.listFiles(folder.resolve("data/log"))).hasSize(17);
         }
     }

@@ -170,7 +170,7 @@ class StorageFaultsTest {
         }
 
         private static byte[] state(long index) {
-            return ("state " + index).repeat(20).getBytes(UTF_8);
+            return ("state " + index).repeat(5 + (int) (index * 7 % 30)).getBytes(UTF_8);
         }
     }
 
