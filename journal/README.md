@@ -112,6 +112,7 @@ All developers, testers and reviewers that these pages mention are models.
 - [Chunks on copies](chunks-on-copies.md): a copy that has the log but lacks files.
 - [Chunks before snapshots](chunks-before-snapshots.md): keeping each item on two disks while copies catch up.
 - [Backlogs in moves, changes and backups](backlogs-in-transit.md): the files travel too.
+- [Writing over old files](reusing-files.md): what a busy server freed, and what that cost a disk that discards.
 - [The disk's limits](disk-limits.md): holding writers back before a disk fills.
 - [A limit stops only new work](limits-stop-new-work.md): enclosing the buffers on the way of a backlog.
 - [Showing backlogs](showing-backlogs.md): what an operator sees.

@@ -665,3 +665,10 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 `BalancerTest.aMachineWhosePartsAreAllSmallIsRelievedToo` stays. It has no clock, and its limit of 1.5 parts the cases: over six seeds the excess is 1.30 to 1.39, and 1.70 to 1.74 without the planner's rule for small parts.
 The review found one wait that promise 5 forbids, which has [been fixed](bugs/ballots-hold-dropped-puts.md).
 Three of `BallotsTest`'s cases cast a ballot after a pause in their stream. They now renew the port's pledge first, and assert what they did.
+
+## Files that are written over
+
+| Test | Before | Now |
+|---|---|---|
+| `LogTest.itKeepsAsManyFilesAsItFilledSinceTheLastSnapshot` | The second release cut the log to 17 files. | [The rule has changed](reusing-files.md). Under a new name it demands the same 17 files after repeated trims, and that neither a release nor the first trim deletes any. |
+| `StorageFaultsTest` | All snapshots had about one length. | Their lengths vary, so that old bytes would show. |
