@@ -335,6 +335,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [One put to 700 branches killed the servers](one-put-kills-servers.md) | fixed | isolation |
 | [Parsed items filled the heap at each start](parsed-items-crash-loop.md) | fixed | isolation |
 | [Broken or stalled HTTP connections kept new clients out](pipelined-stall-keeps-clients-out.md) | fixed | isolation |
+| [Takes alone fill the disk with a history](recorded-takes-fill-disk.md) | fixed | isolation |
 | [Kept refusals filled the heap](refusals-out-of-memory.md) | fixed | isolation |
 | [A pattern in an item failed the engine](regex-stops-shard.md) | fixed | isolation |
 | [A relay counted a large item against itself](relay-counts-item-twice.md) | fixed | isolation |

@@ -10,6 +10,7 @@ import java.util.List;
  * @param lacksDisk whether a buffer has met {@link StorageLimit#DISK}
  * @param marks what it knows of the routes through its cuts and split buffers
  * @param historyBytes the part of {@code bytes} that its history has; 0 from release 0.5.0
+ * @param historyFillsShard whether its shard has no room for its history even to record takes
  */
 public record BacklogUse(
         String connector,
@@ -18,7 +19,8 @@ public record BacklogUse(
         long maxBytes,
         boolean lacksDisk,
         List<String> marks,
-        long historyBytes) {
+        long historyBytes,
+        boolean historyFillsShard) {
 
     /** Whether it means anything to the other parts. */
     public boolean matters() {

@@ -64,7 +64,7 @@ public record PartReport(
      * @param capacity of a buffer; otherwise 0
      * @param fullness of a buffer, from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      * @param overLimit whether it holds as many bytes as it may
-     * @param storageLimit of a buffer, if it has met one, or of a put port, if the history has
+     * @param storageLimit of a buffer, if it has met one, or of a port, if the history has
      * @param delay at the end by which a buffer's items leave the shard, if they are a backlog
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port

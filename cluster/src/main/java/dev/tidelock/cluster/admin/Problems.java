@@ -90,7 +90,7 @@ final class Problems {
     }
 
     static String historyFull(Deployment deployment, StorageLimit limit) {
-        return "the history of %s holds its writers back, since %s; `tidelock history %s --trim TIME` drops old steps"
+        return "the history of %s holds its clients back, since %s; `tidelock history %s --trim TIME` drops old steps"
                 .formatted(
                         deployment.name(),
                         switch (limit) {

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport.ClientReport;
 import dev.tidelock.engine.PartReport.EndReport;
+import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
@@ -111,13 +112,13 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
     }
 
     private Why.Cause overLimit(String name, int shard) {
-        EndReport port = ends.get(End.Kind.PUT, name);
-        if (port != null && port.storageLimit() != null) {
+        Optional<StorageLimit> ofHistory = Stream.of(End.Kind.PUT, End.Kind.TAKE)
+                .flatMap(kind -> Stream.ofNullable(ends.get(kind, name)))
+                .flatMap(port -> Stream.ofNullable(port.storageLimit()))
+                .findFirst();
+        if (ofHistory.isPresent()) {
             return new Why.Cause(
-                    "over-limit",
-                    name,
-                    leaders.lastKnown(shard),
-                    Problems.historyFull(deployment, port.storageLimit()));
+                    "over-limit", name, leaders.lastKnown(shard), Problems.historyFull(deployment, ofHistory.get()));
         }
         Optional<String> stored = Stream.of(End.Kind.PUSH, End.Kind.POP)
                 .flatMap(kind -> Stream.ofNullable(ends.get(kind, name)))

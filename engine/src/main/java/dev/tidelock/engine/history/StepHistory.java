@@ -13,7 +13,6 @@ import dev.tidelock.engine.store.HistoryBlock;
 import dev.tidelock.engine.store.HistoryStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Chore;
-import dev.tidelock.model.End;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ public final class StepHistory {
     private final LivePart part;
     private final HistoryStore store;
     private final @Nullable String key;
-    private final List<OwnEnd> putPorts;
+    private final List<OwnEnd> ports;
     private final Retention retention;
     private final Sealer sealer;
     private final Weight weight;
@@ -67,7 +66,7 @@ public final class StepHistory {
         this.store = part.store.history();
         Recording recording = part.store.part().settings().history();
         this.key = recording == null ? null : recording.key();
-        this.putPorts = ends.stream().filter(end -> end.kind() == End.Kind.PUT).toList();
+        this.ports = ends.stream().filter(end -> end.kind().port()).toList();
         this.retention = new Retention(part, this::write, this::sealIfOld);
         this.sealer = new Sealer(part, retention, this::write);
         this.weight = new Weight();
@@ -230,8 +229,9 @@ public final class StepHistory {
 
     private void weigh() {
         weight.weigh();
-        if (part.backlog.setHistory(store.bytes(), store.diskBytes(), weight.hasRoomForBlocks())) {
-            putPorts.forEach(OwnEnd::limitsChanged);
+        if (part.backlog.setHistory(
+                store.bytes(), store.diskBytes(), weight.hasRoomForBlocks(), weight.lists.isOverdrawn())) {
+            ports.forEach(OwnEnd::limitsChanged);
         }
     }
 

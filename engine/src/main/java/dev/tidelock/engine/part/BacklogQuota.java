@@ -56,9 +56,11 @@ public final class BacklogQuota {
     private long historyBytes;
     private long historyDiskBytes;
     private boolean historyHasMemory = true;
+    private boolean historyOverdrawsMemory;
 
     // What the other parts last said.
     private long othersHistoryBytes;
+    private boolean othersHistoryFillsShard;
     private long othersBytes;
     private boolean othersLackDisk;
     private List<String> othersMarks = List.of();
@@ -109,7 +111,14 @@ public final class BacklogQuota {
     public Optional<BacklogUse> use() {
         return isSpread || isLimited()
                 ? Optional.of(new BacklogUse(
-                        part.connector(), part.deployment(), bytes, maxBytes, lacksDisk, marks, historyBytes))
+                        part.connector(),
+                        part.deployment(),
+                        bytes,
+                        maxBytes,
+                        lacksDisk,
+                        marks,
+                        historyBytes,
+                        historyFillsShard()))
                 : Optional.empty();
     }
 
@@ -127,13 +136,15 @@ public final class BacklogQuota {
     }
 
     /**
-     * Takes the figures of the part's history. Returns whether a {@link #limitOfPuts} may have changed.
+     * Takes the figures of the part's history. Returns whether a {@link #limitOfPuts} or the {@link #limitOfTakes} may have changed.
      *
      * @param hasMemory whether the shard has room to list more of its blocks
+     * @param overdrawsMemory whether such lists are far past that limit
      */
-    public boolean setHistory(long newBytes, long diskBytes, boolean hasMemory) {
+    public boolean setHistory(long newBytes, long diskBytes, boolean hasMemory, boolean overdrawsMemory) {
         StorageLimit before = limitOfPuts(false);
         StorageLimit ofResults = limitOfPuts(true);
+        StorageLimit ofTakes = limitOfTakes();
         if (historyLacksDisk() != (!hasMemory || isTooMuchForDisk(diskBytes))) {
             review.schedule();
         }
@@ -141,7 +152,8 @@ public final class BacklogQuota {
         historyBytes = newBytes;
         historyDiskBytes = diskBytes;
         historyHasMemory = hasMemory;
-        return before != limitOfPuts(false) || ofResults != limitOfPuts(true);
+        historyOverdrawsMemory = overdrawsMemory;
+        return before != limitOfPuts(false) || ofResults != limitOfPuts(true) || ofTakes != limitOfTakes();
     }
 
     public boolean historyLacksDisk() {
@@ -162,6 +174,21 @@ public final class BacklogQuota {
         }
         boolean lacksRoom = ofResults ? isDiskFull() : historyLacksDisk() || othersLackDisk;
         return lacksRoom && allHistoryBytes > 0 ? StorageLimit.DISK : null;
+    }
+
+    /**
+     * Why the takes of a connector that records its steps wait, or null. They may relieve it, so only the history's own size counts. But an
+     * item can be taken again and again, as from a log or a variable, and is recorded each time.
+     */
+    public @Nullable StorageLimit limitOfTakes() {
+        if (historyBytes + othersHistoryBytes >= mostBytesForMoves) {
+            return StorageLimit.MAX_BYTES;
+        }
+        return historyFillsShard() || othersHistoryFillsShard ? StorageLimit.DISK : null;
+    }
+
+    private boolean historyFillsShard() {
+        return historyDiskBytes > Limits.MODEST_BYTES && (historyOverdrawsMemory || fillsDisk(historyDiskBytes));
     }
 
     /** Puts of so many bytes can be recorded before the connector's limit holds them back. */
@@ -242,7 +269,11 @@ public final class BacklogQuota {
 
     /** Whether the disk has no room for that buffer, even to finish work that is under way. */
     public boolean fillsDisk(Items buffer) {
-        return quotas.bufferDiskBytes() < LEAST_DISK_BYTES && isTooMuchForDisk(buffer.diskBytes());
+        return fillsDisk(buffer.diskBytes());
+    }
+
+    private boolean fillsDisk(long diskBytes) {
+        return quotas.bufferDiskBytes() < LEAST_DISK_BYTES && isTooMuchForDisk(diskBytes);
     }
 
     /** Whether a disk is down to its reserve. */
@@ -273,6 +304,7 @@ public final class BacklogQuota {
             othersBytes = others.stream().mapToLong(BacklogUse::bytes).sum();
             othersHistoryBytes =
                     others.stream().mapToLong(BacklogUse::historyBytes).sum();
+            othersHistoryFillsShard = others.stream().anyMatch(BacklogUse::historyFillsShard);
             othersLackDisk = others.stream().anyMatch(BacklogUse::lacksDisk);
             othersMarks = others.stream().flatMap(use -> use.marks().stream()).toList();
             if (isLimited()) {

@@ -62,7 +62,7 @@ public final class PortEnd extends OwnEnd {
 
     private long waitingBytes;
 
-    /** Null unless its puts wait, since the history would grow. */
+    /** Null unless its requests wait, since the history would grow. */
     private @Nullable StorageLimit storageLimit;
 
     final AwaitedClients awaited = new AwaitedClients(this);
@@ -385,9 +385,11 @@ public final class PortEnd extends OwnEnd {
     @Override
     public void limitsChanged() {
         Recording history = region.part.store.part().settings().history();
-        StorageLimit limit = history == null || kind() != End.Kind.PUT
+        StorageLimit limit = history == null
                 ? null
-                : region.part.backlog.limitOfPuts(history.resultPorts().contains(definition.name()));
+                : kind() == End.Kind.PUT
+                        ? region.part.backlog.limitOfPuts(history.resultPorts().contains(definition.name()))
+                        : region.part.backlog.limitOfTakes();
         if (limit != storageLimit) {
             storageLimit = limit;
             lanes().forEach(ClientLane::refresh);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.BacklogUse;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Recording;
 import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -36,10 +38,14 @@ class TinyLimitsTest {
         private long headBytes = UNLIMITED;
 
         Limited(String definition, String placement, long maxBytes) {
-            super(Lockstep.of(
-                    Scenario.compile(definition),
+            this(
+                    definition,
                     placement,
-                    maxBytes == UNLIMITED ? Settings.DEFAULT : Settings.DEFAULT.withMaxBytes(maxBytes)));
+                    maxBytes == UNLIMITED ? Settings.DEFAULT : Settings.DEFAULT.withMaxBytes(maxBytes));
+        }
+
+        Limited(String definition, String placement, Settings settings) {
+            super(Lockstep.of(Scenario.compile(definition), placement, settings));
         }
 
         /** As a server would, it also keeps less at each buffer's front. */
@@ -296,7 +302,7 @@ class TinyLimitsTest {
 
         var reader = shard.cluster.host(shard.cluster.shardOf("out")).engine.admin();
         BacklogUse own = reader.backlogUses().getFirst();
-        var stale = new BacklogUse(own.connector(), own.deployment(), 9500, own.maxBytes(), false, List.of(), 0);
+        var stale = new BacklogUse(own.connector(), own.deployment(), 9500, own.maxBytes(), false, List.of(), 0, false);
         reader.limitBacklogs(UNLIMITED, Map.of(own.deployment(), List.of(stale)));
         shard.run(20, () -> {});
         in.put(item(1, 1000));
@@ -305,6 +311,40 @@ class TinyLimitsTest {
 
         shard.pass(100, () -> {});
         assertThat(in.completions()).isEqualTo(2);
+    }
+
+    /** Whichever shard records the steps, the ports of both must close. The item fills a block, so it is stored each time. */
+    @ParameterizedTest
+    @CsvSource({"false, in=0 m=0 a=0 b=0", "true, in=0 m=0 a=0 b=0", "false, in=0 m=0 a=0 b=1", "true, in=0 m=0 a=1 b=1"
+    })
+    void takesOfOneItemStopBeforeTheirHistoryFillsTheDisk(boolean byDisk, String placement) {
+        Settings recorded = Settings.DEFAULT.withHistory(new Recording(3_600_000, null));
+        Limited shard = new Limited(
+                "(in, a, b) { variable(in, m) xrouter(m, r[1..2]) sync(r[1], a) sync(r[2], b) }",
+                placement,
+                byDisk ? recorded : recorded.withMaxBytes(1 << 20));
+        shard.diskBytes = byDisk ? 10 << 20 : UNLIMITED;
+        shard.cluster.open("in").put(item(0, 1_100_000));
+        shard.pass(100, () -> {});
+        List<Service> readers = List.of(shard.cluster.open("a"), shard.cluster.open("b"));
+        IntSupplier taken =
+                () -> readers.stream().mapToInt(Service::completions).sum();
+        Runnable take = () -> {
+            if (shard.cluster.millis() % 20 == 0) {
+                readers.forEach(reader -> reader.keepOpen(1));
+            }
+        };
+
+        shard.pass(2000, take);
+        int atLimit = taken.getAsInt();
+        shard.pass(500, take);
+        assertThat(taken.getAsInt()).isEqualTo(atLimit).isBetween(9, 40);
+
+        shard.cluster
+                .shards()
+                .forEach(id -> shard.cluster.host(id).engine.admin().trimHistory(1, Long.MAX_VALUE >> 24, _ -> {}));
+        shard.pass(200, take);
+        assertThat(taken.getAsInt()).isGreaterThan(atLimit);
     }
 
     @Test

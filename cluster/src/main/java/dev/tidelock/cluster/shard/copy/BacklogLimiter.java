@@ -190,7 +190,7 @@ public final class BacklogLimiter {
 
     /** For another part of that deployment, which has had nothing to say. */
     private static BacklogUse unheard(BacklogUse use) {
-        return new BacklogUse(use.connector(), use.deployment(), 0, use.maxBytes(), false, List.of(), 0);
+        return new BacklogUse(use.connector(), use.deployment(), 0, use.maxBytes(), false, List.of(), 0, false);
     }
 
     private Set<Integer> companions() {

@@ -132,12 +132,12 @@ public final class Queries {
             @Nullable String full,
             @Nullable List<HistoryUse> histories) {}
 
-    /** What a part's history holds, and the limit for which the part's puts wait. */
+    /** What a part's history holds, and the limit for which the part's ports wait. */
     public record HistoryUse(
             long deployment, long bytes, @Nullable StorageLimit limit) {
         static Stream<HistoryUse> of(PartReport part) {
             StorageLimit limit = part.ends().stream()
-                    .filter(end -> end.kind() == End.Kind.PUT)
+                    .filter(end -> end.kind().port())
                     .flatMap(end -> Stream.ofNullable(end.storageLimit()))
                     .findAny()
                     .orElse(null);
