@@ -93,7 +93,7 @@ public final class Context {
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.shard = store.shard();
         this.term = term;
-        this.journal = new Journal(store, this::openRecord);
+        this.journal = new Journal(store, term, this::openRecord);
         this.links = new Links(store.shard(), term, listener, peer -> host.suspects(peer));
         this.firing = new Firing(() -> host, journal, owner);
 

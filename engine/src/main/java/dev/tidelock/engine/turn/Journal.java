@@ -29,7 +29,11 @@ public final class Journal {
 
     private static final long STEPS_RESERVED_AT_ONCE = 1 << 20;
 
+    /** A reservation ends at a number whose remainder by this is that of the term which made it. */
+    private static final long TERMS_TOLD_APART = 1 << 10;
+
     private final Store store;
+    private final long term;
     private final LongSupplier openRecord;
     private final RecordWriter record = new RecordWriter();
     private List<Effect> effects = new ArrayList<>();
@@ -40,10 +44,12 @@ public final class Journal {
     /** The last record that has reserved step ids. */
     long reservingRecord;
 
-    Journal(Store store, LongSupplier openRecord) {
+    Journal(Store store, long term, LongSupplier openRecord) {
         this.openRecord = openRecord;
         this.store = store;
-        this.nextStep = store.stepLimit();
+        this.term = term;
+        // A leader in between may have drawn ids for records that never committed, and that `recover` can still bring back.
+        this.nextStep = store.stepLimit() + STEPS_RESERVED_AT_ONCE * distance(store.stepLimit(), term);
         this.skippedTerms = store.skippedTerms();
     }
 
@@ -61,10 +67,14 @@ public final class Journal {
         long first = nextStep + 1;
         nextStep += count;
         if (nextStep >= store.stepLimit()) {
-            write(new Effect.ReserveSteps(nextStep + STEPS_RESERVED_AT_ONCE));
+            write(new Effect.ReserveSteps(nextStep + STEPS_RESERVED_AT_ONCE + distance(nextStep, term)));
             reservingRecord = openRecord.getAsLong();
         }
         return ((((long) store.shard() << Store.STEP_NUMBER_BITS) | first) << 1) | (negotiated ? 1 : 0);
+    }
+
+    private static long distance(long from, long to) {
+        return Math.floorMod(to - from, TERMS_TOLD_APART);
     }
 
     /** See {@link dev.tidelock.engine.Admin#skipStepIds}. */

@@ -13,7 +13,7 @@ class FiringTest implements Host {
 
     private static final PartId PART = new PartId("any", 1);
 
-    private final Firing firing = new Firing(() -> this, new Journal(new Store(1), () -> 0), new Owner());
+    private final Firing firing = new Firing(() -> this, new Journal(new Store(1), 1, () -> 0), new Owner());
     private long nanos;
 
     @Test
