@@ -289,8 +289,15 @@ public final class KeyedBuffer extends Region {
 
     private void conclude() {
         table.save(kind.surplus());
-        queues.forEach(Queue::review);
+        boolean isRelieved = false;
+        for (Queue queue : queues) {
+            isRelieved |= queue.review();
+        }
         working = false;
+        if (isRelieved) {
+            // The inputs' room was judged before that.
+            stir();
+        }
     }
 
     /** See {@link Kind#dispenser}. */

@@ -105,13 +105,15 @@ final class Queue {
         return outer.uses + outer.reserved + outer.unreserved;
     }
 
-    /** Tells both sides, and so the outer one's region, how things stand. */
-    void review() {
+    /** Tells both sides, and so the outer one's region, how things stand. Returns whether that has brought it back within its limit. */
+    boolean review() {
+        boolean wasOverLimit = isOverLimit();
         if (changed) {
             changed = false;
             inner.contentsChanged();
         }
         outer.contentsChanged();
+        return wasOverLimit && !isOverLimit();
     }
 
     void write(Effect effect) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class CancelTest {
@@ -62,6 +63,32 @@ final class CancelTest {
                 .containsExactly(
                         json("{'key':1,'items':[{'k':1,'n':0},{'k':1,'n':4}]}"),
                         json("{'key':1,'items':[{'k':1,'n':3},{'k':1,'n':5}]}"));
+    }
+
+    /** An outlet that is over its limit closes `cancel`. Here another buffer's chunk frees the memory, while this one is at work. */
+    @ParameterizedTest
+    @CsvSource({"1, 6", "2, 12", "3, 36"})
+    void cancelsGoOnThoughNobodyTakesTheirPieces(int mebibytes, int items) {
+        SteppedDisk disk = new SteppedDisk(
+                "(in, work, result, out, cancel, a, partner, paired, b, bagged, c) {"
+                        + " cancellablejobs<\"value.k\", \"1h\", 2, 999>(in, work, result, out, out, cancel, a)"
+                        + " cancellablejoin<\"value.k\", \"1h\", 999>(in, partner, paired, paired, cancel, b)"
+                        + " cancellablebag<\"value.k\", 999>(in, bagged, cancel, c) }",
+                "");
+        Lockstep cluster = disk.cluster;
+        cluster.host(0).engine.admin().limitMemory((long) mebibytes << 20, 0);
+        Service in = cluster.open("in");
+        in.putAll(IntStream.range(0, items)
+                .mapToObj(number -> json("{'k':%d,'pad':'%s'}".formatted(number % 3, "x".repeat(40_000))))
+                .toList());
+        disk.run(500);
+        Service cancel = cluster.open("cancel");
+        for (int key = 0; key < 4; key++) {
+            cancel.put(json(Integer.toString(key)));
+            disk.run(300);
+        }
+
+        assertThat(cancel.steps).hasSize(4);
     }
 
     @ParameterizedTest

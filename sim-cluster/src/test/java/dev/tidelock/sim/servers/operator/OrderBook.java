@@ -118,7 +118,9 @@ final class OrderBook extends Resident {
     /** Cancels all that is left. Each order must then have left each buffer once. */
     private void requireAccountedFor() {
         for (int key = 0; key < KEYS; key++) {
-            canceller.put(Integer.toString(key), PATIENCE);
+            require(
+                    canceller.put(Integer.toString(key), PATIENCE).outcome() == Outcome.COMPLETED,
+                    "a cancel waits in a healthy cluster");
         }
         finished.drain();
         for (User collector : collectors) {
