@@ -81,6 +81,7 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 - Until the first confirming take comes to a port, nothing tells its workers from those of 0.5.0, and a retry that waits for them counts. That holds for a port that a change has renamed,
   and for one whose leader fell before it could report its first such take.
 - A filter cannot bar a retry that is unknown: behind a rule, a cell or a keyed table, where two ways with different items merge, or in another part if it is over 16 KiB. If it drops one, that is given again in each lease.
+- So is one on which an expression of another branch fails, which makes a dead letter each time. Counting each dead letter as a try would be wrong where it is only a copy.
 - A retry that waits for a part's answer keeps its lease while that part is out of reach, also where no take confirms.
 - A reader of copies that does not confirm looks like a worker. A retry that only it has got counts.
 - Beside confirming takes, a plain take's retry is free if a fault loses its report.

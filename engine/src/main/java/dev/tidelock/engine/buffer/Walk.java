@@ -13,6 +13,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.KeyQueue;
+import dev.tidelock.model.Primitive;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,13 +90,32 @@ public final class Walk {
                         .filter(keyed -> keyed.buffer.name().equals(name))
                         .findFirst()
                         .orElseThrow();
-                TableRow oldest = table.rows().ceiling(Long.MIN_VALUE);
-                long next = table.tally().cursor();
-                yield new Arrival(null, before.clear && hasLeft(name, oldest == null ? next : oldest.id, next));
+                yield new Arrival(null, before.clear && hasLeft(name, table, before.item));
             }
             case Ways.Passage.Plain.AS_IT_IS -> before;
             case Ways.Passage.Plain.REMADE -> new Arrival(null, before.clear);
         };
+    }
+
+    /** A log counts by offsets, and is passed once any subscriber has. A mailbox counts by the times at which it sorted its items. */
+    private boolean hasLeft(String name, KeyedStore table, @Nullable Value item) {
+        if (table.log != null) {
+            Items items = table.outer.getFirst().items();
+            long furthest = table.log.cursors().stream()
+                    .mapToLong(Effect.Subscribe::offset)
+                    .reduce(items.start(), Math::max);
+            return hasLeft(name, furthest, items.end());
+        }
+        if (table.definition instanceof Primitive.Mailbox mailbox) {
+            Stream<KeyQueue> queues = item == null
+                    ? table.queues().all().stream()
+                    : Stream.ofNullable(table.queues().of(new Keys(mailbox.key()).of(item)));
+            long oldest = queues.mapToLong(KeyQueue::leastTag).min().orElse(Long.MAX_VALUE);
+            return hasLeft(name, oldest, table.tally().timeNanos() + 1);
+        }
+        TableRow oldest = table.rows().ceiling(Long.MIN_VALUE);
+        long next = table.tally().cursor();
+        return hasLeft(name, oldest == null ? next : oldest.id, next);
     }
 
     private boolean hasLeft(String queue, long start, long end) {

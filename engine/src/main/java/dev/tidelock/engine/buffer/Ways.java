@@ -39,7 +39,7 @@ public final class Ways {
         /** It waits among the items of that end. */
         record Queue(int end) implements Passage {}
 
-        /** It waits in the rows of that keyed buffer, and leaves inside another item. */
+        /** It waits inside that keyed buffer, and may leave inside another item. */
         record Table(String buffer) implements Passage {}
     }
 
@@ -178,15 +178,12 @@ public final class Ways {
         }
     }
 
-    /** What lies behind a buffer's writing end. A fifo that is not split has one queue, which its reading end stands for. */
+    /** What lies behind a buffer's writing end. A fifo that is not split has one queue, which its reading end stands for. A log's is its table. */
     private static Passage enter(Buffer buffer, int end) {
-        if (buffer.keyed() instanceof Primitive.Log) {
-            // It keeps its items after they have been taken, so no queue tells how far they have got.
-            return Passage.Plain.REMADE;
-        }
-        return buffer.keyed() == null && buffer.writerShard() == buffer.readerShard()
-                ? Passage.Plain.AS_IT_IS
-                : new Passage.Queue(end);
+        boolean hasInlet = buffer.keyed() == null
+                ? buffer.writerShard() != buffer.readerShard()
+                : !(buffer.keyed() instanceof Primitive.Log);
+        return hasInlet ? new Passage.Queue(end) : Passage.Plain.AS_IT_IS;
     }
 
     private static void add(Rule rule, List<Place> inputs, List<Place> outputs, List<Holder> cells) {
@@ -228,10 +225,8 @@ public final class Ways {
         return holders.computeIfAbsent(name, _ -> {
             Holder holder = new Holder(new Place(), new Place());
             Buffer buffer = buffers.get(name);
-            boolean hasRows = buffer != null
-                    && buffer.keyed() != null
-                    && !(buffer.keyed() instanceof Primitive.Delay || buffer.keyed() instanceof Primitive.Log);
-            holder.entrance.leadTo(holder.exit, hasRows ? new Passage.Table(name) : Passage.Plain.AS_IT_IS);
+            boolean hasTable = buffer != null && buffer.keyed() != null && !(buffer.keyed() instanceof Primitive.Delay);
+            holder.entrance.leadTo(holder.exit, hasTable ? new Passage.Table(name) : Passage.Plain.AS_IT_IS);
             exits.add(holder.exit);
             return holder;
         });

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
@@ -190,6 +191,30 @@ class SilentWorkerTest {
         assertThat(out.taken).hasSize(1);
     }
 
+    static Stream<Way> waysByName() {
+        return Stream.of(
+                new Way("mailbox<\"'slow'\", \"1h\", 9>(w, work, copy)", "work=0 copy=0"),
+                new Way("log<\"1h\", 9>(w, work)", "work=0"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("waysByName")
+    void andWhileItWaitsForAName(Way way) {
+        aRetryKeepsItsLeaseWhileItWaitsInABuffer(way);
+    }
+
+    @Test
+    void aRetryThatAMailboxHasGivenUpComesBack() {
+        Lockstep cluster = new Way("mailbox<\"'slow'\", \"2s\", 9>(w, work, u) lossy(u, copy)", "work=0 u=0 copy=0").deploy();
+        Service worker = confirming(cluster, "slow");
+        worker.take();
+        putJob(cluster, 6500);
+        worker.take();
+        cluster.run(1500);
+
+        assertThat(attempts(worker)).containsExactly(1, 2);
+    }
+
     @Test
     void andCountsIfAnotherKindOfTakeGetsItThere() {
         Lockstep cluster = new Way("fifo1(w, work)", "work=0").deploy();
@@ -223,6 +248,30 @@ class SilentWorkerTest {
         putJob(cluster, 3100);
 
         assertThat(failures(cluster)).hasSize(1);
+    }
+
+    static Stream<Way> hiddenDroppingWays() {
+        return Stream.of(
+                new Way(
+                        "sync(w, j[1]) sync(w, j[2]) join<\"0\", \"1h\", 9>(j[1..2], g, copy) filter<\"false\">(g, work)",
+                        "j[1]=0 j[2]=0 g=0 copy=0 work=0"),
+                new Way("sync(w, work) filter<\"value.absent\">(w, m) fifo<9>(m, copy)", "work=0 m=0 copy=0"));
+    }
+
+    /** Expected to fail, as the known issues say: when a way stops throwing, move it to {@link #droppingWays}. */
+    @ParameterizedTest
+    @MethodSource("hiddenDroppingWays")
+    void alsoWhereTheWalkCannotSeeThat(Way way) {
+        assertThatThrownBy(() -> butOneThatCanGetToNoSuchPortCounts(way)).hasMessageContaining("size: 1 but was: 0");
+    }
+
+    /** Nothing tells a worker that has yet to come from one that will never confirm. */
+    @Test
+    void aRetryCountsWhileItWaitsAtAPortWhereNoTakeHasConfirmed() {
+        Lockstep cluster = new Way("fifo<9>(w, work)", "work=0").deploy();
+        putJob(cluster, 3100);
+
+        assertThat(failures(cluster)).singleElement().asString().containsPattern("(\"lease expired\",?){3}]");
     }
 
     static Stream<Way> lossyWays() {
