@@ -28,5 +28,4 @@ Before 0.6.0 a taken item was gone. A second reader needed a redeploy and a buff
 ## Limits
 
 - Libraries before 0.6.0 do not say that a name is throwaway. If such a reader is killed, its name holds items until it is forgotten.
-- `undeploy` counts all kept items as undelivered, even those that every subscriber has taken.
 - A seek over partitions is not atomic. After a refusal some may have moved.

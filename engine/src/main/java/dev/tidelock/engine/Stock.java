@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
  * @param diskBytes what it has in chunks
  * @param span null unless it is a keyed buffer that can tell
+ * @param allTaken whether it is a log that has subscribers, and each has had all its items
  */
 public record Stock(
         End.Kind kind,
@@ -25,7 +26,8 @@ public record Stock(
         long front,
         boolean figure,
         long diskBytes,
-        @Nullable Span span) {
+        @Nullable Span span,
+        boolean allTaken) {
     /** The name of a part's history, which goes from one deployment to the next beside the outcomes of its ports. No port has a colon. */
     public static final String HISTORY = ":history";
 
@@ -33,7 +35,7 @@ public record Stock(
     public record Span(long oldest, long next) {}
 
     public Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure, long diskBytes) {
-        this(kind, name, items, bytes, front, figure, diskBytes, null);
+        this(kind, name, items, bytes, front, figure, diskBytes, null, false);
     }
 
     public Stock(End.Kind kind, String name, long items, long bytes, long front) {

@@ -96,7 +96,8 @@ public final class Stocks {
                 -keyed.held(),
                 false,
                 keyed.sum(Items::diskBytes),
-                span(keyed));
+                span(keyed),
+                keyed.log != null && keyed.log.isAllTaken());
     }
 
     /** A delay numbers its items as they leave, and a log as they come. Jobs and groups have the ids of their rows, and none on their way in or out. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,15 @@ public final class LogStore {
 
     public Effect.Subscribe cursor(String client) {
         return requireNonNull(cursors.get(client));
+    }
+
+    /** Whether any subscriber holds items, and none that does has any left. */
+    public boolean isAllTaken() {
+        OptionalLong first = cursors().stream()
+                .filter(Effect.Subscribe::holds)
+                .mapToLong(Effect.Subscribe::offset)
+                .min();
+        return first.isPresent() && first.getAsLong() >= items.end();
     }
 
     /** See {@link Effect.SubscribedAt}. */

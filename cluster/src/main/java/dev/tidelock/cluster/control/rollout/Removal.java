@@ -13,6 +13,7 @@ import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Inheritance;
 import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.cluster.shard.order.Orders;
+import dev.tidelock.engine.Stock;
 import java.util.List;
 
 /** Does one state of an {@linkplain Undeploying undeploy}, and returns the next row. */
@@ -59,11 +60,19 @@ public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) 
     }
 
     public static void requireEmpty(String name, Layout layout, List<Found> stocks, String advice) {
-        List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout).stream()
+        List<Stock> held = Inheritance.undelivered(Found.stocks(stocks), layout);
+        List<String> full = held.stream()
+                .filter(stock -> !stock.allTaken())
                 .map(Difference::holds)
                 .toList();
         if (!full.isEmpty()) {
             throw Refusals.of(name + " has undelivered items", full, advice);
+        }
+        if (!held.isEmpty()) {
+            throw Refusals.of(
+                    name + " keeps items for later subscribers, though its present ones have taken them all",
+                    held.stream().map(Difference::holds).toList(),
+                    "wait until the log's time has passed, or drop them with `purge`");
         }
     }
 
