@@ -8,4 +8,7 @@ does for a port that goes, would have made each HTTP client say `done` first, al
 
 An `undeploy` and then a deploy got round that check. It now covers the undeployed partitions that would not return. Refusing the `undeploy` would have been wrong, since a deploy with the same number gives the items back.
 
+That check at first covered the rows of earlier divisions too. An HTTP client that resumed while its port was going then counted as such a reader, could no longer say `done`, and forbade every later division.
+The cluster simulator found that, and `ScenarioTest` has it. Only the latest division is judged now.
+
 `faults/exactly_once/partitions_check_routes.py` and `faults/saved/fewer_partitions_strand_takes.py` have the cases.

@@ -214,11 +214,18 @@ public final class PartitionDeploys {
                             : "");
         }
 
-        /** What readers have left at an undeployed name is theirs again at its next deploy, unless that is divided otherwise. */
+        /**
+         * What readers have left at an undeployed name is theirs again at its next deploy, unless that is divided otherwise. The rows of
+         * earlier divisions were judged as they went, and no reader can say done there.
+         */
         private void requireNothingStranded() {
             if (whole.equals(request.name())) {
                 var redivision = new Redivision(rollouts, targets, request.connector());
-                partitions.calls().all(family, row -> {
+                long epoch = Partitioning.epochOf(latest());
+                List<Deployment> rows = family.stream()
+                        .filter(row -> Partitioning.epochOf(row.layout().partitioning()) == epoch)
+                        .toList();
+                partitions.calls().all(rows, row -> {
                     redivision.requireIfUndeployed(row);
                     return true;
                 });
