@@ -41,7 +41,7 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost, bo
     static boolean isNeeded(Shard shard, Census census) {
         Set<CopyReport.Stop> stops = census.stops(shard.id());
         long answering = shard.copies().stream().filter(census::answered).count();
-        if (2 * answering <= shard.copies().size()
+        if ((2 * answering <= shard.copies().size() && !hasMovedOn(shard, census))
                 || census.hasOutdatedMembers(shard)
                 || census.awaitsSilentChunk(shard)) {
             return true;
@@ -49,6 +49,16 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost, bo
         return census.leader(shard.id()).isEmpty()
                 && !stops.contains(CopyReport.Stop.UNCLEARED)
                 && (!stops.isEmpty() || !shard.holders().stream().allMatch(census::answered));
+    }
+
+    /** Whether its move has given it a majority again, of which a catalog without a leader cannot have heard. */
+    private static boolean hasMovedOn(Shard shard, Census census) {
+        List<String> members = census.leader(shard.id())
+                .map(census.copies(shard.id())::get)
+                .map(CopyReport::members)
+                .orElse(List.of());
+        long answering = members.stream().filter(census::answered).count();
+        return 2 * answering > members.size() && answering < members.size();
     }
 
     /** From whatever is left. Only an operator chooses between two histories. */

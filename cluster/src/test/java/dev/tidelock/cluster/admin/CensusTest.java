@@ -55,6 +55,18 @@ class CensusTest {
         assertThat(RecoveryPlan.isNeeded(moving, untouched)).isFalse();
     }
 
+    /** `recover --all` would be refused for it, and so could not recover the catalog. */
+    @Test
+    void aShardWhoseMoveHasGivenItAMajorityNeedsNoRecovery() {
+        List<String> target = List.of("s0", "s1", "s4");
+        Shard moving = SHARD.movingTo(target);
+        var census = new Census(
+                Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(moving)),
+                Map.of("s0", survey(true, target, 1), "s4", survey(false, target, 1)));
+
+        assertThat(RecoveryPlan.isNeeded(moving, census)).isFalse();
+    }
+
     @Test
     void aMovingShardIsShortOfNoCopyWhileItsOldOnesAnswer() {
         Catalog moving = Catalogs.edited(Catalogs.crowd(4), edit -> {

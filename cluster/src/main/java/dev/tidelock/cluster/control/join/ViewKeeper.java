@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import java.util.Optional;
+import com.google.common.collect.Sets;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -54,6 +56,9 @@ public final class ViewKeeper {
 
     /** Asks any server for the catalog after a version. The reply is empty if it has none later. */
     private static final Method<Long, ByteString> FETCH = new Method<>("fetch", Long.class, ByteString.class);
+
+    /** Asks any server who leads the catalog. */
+    private static final Method<Boolean, Server> LEADER = new Method<>("catalog-leader", Boolean.class, Server.class);
 
     private final MemberConfig config;
     private final Calls calls;
@@ -95,6 +100,9 @@ public final class ViewKeeper {
      */
     public void start(Consumer<List<String>> found, Runnable joined) {
         calls.serve(FETCH, version -> version == 0 ? view.whole() : view.deltaSince(version));
+        calls.serve(LEADER, _ -> Optional.ofNullable(leaders.leader(Shard.CATALOG))
+                .map(view.get()::server)
+                .orElseThrow(() -> Waiting.unavailable("no leader of the catalog is known")));
         newcomer = !view.known();
         var _ = calls.background(() -> {
             founding.findCluster(sources -> fetchFrom(sources, FETCH_TIMEOUT), found);
@@ -210,11 +218,27 @@ public final class ViewKeeper {
         founders.stream()
                 .filter(founder -> answered.contains(founder.id()))
                 .forEach(founder -> unknown.remove(founder.peer()));
-        fetchFrom(
+        Set<String> strangers = fetchFrom(
                 founding.identify(unknown).values().stream()
                         .filter(id -> !sources.contains(id))
                         .toList(),
                 FETCH_TIMEOUT);
+        List<String> informants = List.copyOf(Sets.union(answered, strangers));
+        if (!informants.isEmpty()) {
+            findUnlistedLeader(anyOf(informants));
+        }
+    }
+
+    /** A view of a lost history takes nothing from other servers, so it may never come to name the catalog's leader. */
+    private void findUnlistedLeader(String informant) {
+        try {
+            Server leader = calls.call(informant, LEADER, true, FETCH_TIMEOUT);
+            if (!view.get().copies(Shard.CATALOG).contains(leader.id())) {
+                founding.identify(List.of(leader.peer())).values().forEach(id -> leaders.ask(Shard.CATALOG, id));
+            }
+        } catch (ClusterException e) {
+            LOG.debug("Server {} names no leader of the catalog: {}", informant, e.getMessage());
+        }
     }
 
     /** Takes the latest catalog that any of the servers has, and returns those that answered. */

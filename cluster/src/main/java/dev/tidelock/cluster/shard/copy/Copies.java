@@ -360,6 +360,16 @@ public final class Copies implements ChunkHolders {
         storageHealth.judge(!failed.isEmpty());
     }
 
+    /** Closes the copies that a saved view has started with servers that have since been given up. The catalog must be a recent one. */
+    public void closeMisled(Catalog catalog) {
+        for (Copy copy : all()) {
+            Shard shard = catalog.shards().get(copy.shard());
+            if (shard != null && shard.holders().contains(self) && copy.asksBeyond(shard.holders())) {
+                restart(copy, "a new start, with the copies that the catalog names", Duration.ZERO);
+            }
+        }
+    }
+
     public void restart(Copy copy, String waitingFor, Duration pause) {
         failed.put(copy.shard(), new Failure(waitingFor, Deadline.after(pause)));
         running.remove(copy.shard());

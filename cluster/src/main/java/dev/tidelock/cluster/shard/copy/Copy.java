@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import dev.tidelock.replication.GroupStatus;
 import org.jspecify.annotations.Nullable;
 
 /** This server's copy of one shard, or of the catalog, from its start until it is closed. */
@@ -55,6 +56,9 @@ public final class Copy implements LocalCopy, ChunkHolder {
     private final EngineTerms terms;
     private final CopyReporter reporter;
 
+    /** The servers that it asks at its start, whatever its log says. */
+    private volatile List<String> expected = List.of();
+
     Copy(int shard, CopyContext context) {
         this.shard = shard;
         this.context = context;
@@ -77,6 +81,7 @@ public final class Copy implements LocalCopy, ChunkHolder {
     }
 
     void start(Replication replication, Collection<String> members, BooleanSupplier hadRecords) {
+        expected = List.copyOf(members);
         try {
             group.complete(replication.startGroup(Shard.groupId(shard), members, machine, hadRecords));
         } catch (RuntimeException e) {
@@ -220,6 +225,19 @@ public final class Copy implements LocalCopy, ChunkHolder {
     /** See {@link Renumbering#noteFork}. */
     public void noteFork() {
         terms.noteFork();
+    }
+
+    /** On an operator's word. See {@link Group#forceMembers}. */
+    public CompletableFuture<Void> goOnWith(List<String> survivors) {
+        noteFork();
+        expected = survivors;
+        return group().forceMembers(survivors);
+    }
+
+    /** Whether it is alone in its log, and asks servers that are not among these. It must hear from all that it was started with. */
+    boolean asksBeyond(List<String> holders) {
+        GroupStatus status = group().status();
+        return status.role() == GroupStatus.Role.ASKING && status.members().size() == 1 && !holders.containsAll(expected);
     }
 
     /** See {@link EngineTerms#review}. The steward calls it now and then. */

@@ -154,8 +154,13 @@ public final class Leaders {
         long now = Time.nanos();
         if (now - belief.askedNanos >= ASK_EVERY_NANOS) {
             belief.askedNanos = now;
-            holders(view.get(), shard).forEach(server -> send(server, ASK, shard, 0, ""));
+            holders(view.get(), shard).forEach(server -> ask(shard, server));
         }
+    }
+
+    /** The server answers only if it leads the shard. */
+    public void ask(int shard, String server) {
+        send(server, ASK, shard, 0, "");
     }
 
     public void elected(int shard, long term) {

@@ -224,6 +224,7 @@ public final class Reconciler implements AutoCloseable {
             copies.reviewService();
             if (confirmed) {
                 reviewSetAside(catalog);
+                copies.closeMisled(catalog);
             }
         }
         handovers.review(catalog);

@@ -57,8 +57,7 @@ public final class Regrouping {
                 view.doubt();
             }
             Copy copy = copies.require(force.shard());
-            copy.noteFork();
-            Waiting.result(copy.group().forceMembers(force.survivors()));
+            Waiting.result(copy.goOnWith(force.survivors()));
             copy.repair().forgetSnapshot();
             return true;
         });

@@ -1,6 +1,7 @@
 package dev.tidelock.sim.servers.operator;
 
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.api.Deploy;
@@ -14,6 +15,14 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import dev.tidelock.cluster.Member;
+import dev.tidelock.cluster.api.Status;
+import java.util.function.IntFunction;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.verify.Call;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What rare seeds have found, told as scripts that bring it about under any seed. */
@@ -91,6 +100,106 @@ class ScenarioTest {
             assertThat(kept).isNotEmpty();
             assertThat(new Healing(stage).run().setAside()).isEmpty();
         });
+    }
+
+    @Test
+    void aNewServerWhoseViewIsOfALostHistoryFindsACatalogThatHasMoved() {
+        Scenario.play(stage -> {
+            Machine survivor = stage.cluster.named("a1").orElseThrow();
+            Machine bystander = stage.cluster.add();
+            var _ = new Healing(stage).run();
+            survivor.kill();
+            stage.world.sleep(3 * SECOND);
+            stage.desk
+                    .ask("demote", admin -> admin.demote(new Membership.Demote(bystander.id, false)))
+                    .require("demote");
+            stage.world.sleep(SECOND);
+            List.of("b1", "c1").forEach(id -> stage.cluster.retire(stage.cluster.named(id).orElseThrow()));
+            Machine newcomer = stage.cluster.add();
+            stage.world.sleep(5 * SECOND);
+            newcomer.kill();
+            survivor.start();
+            stage.world.sleep(2 * SECOND);
+            recoverAll(stage);
+            List<String> heirs = Stream.generate(() -> stage.cluster.add().id).limit(3).toList();
+            stage.world.sleep(10 * SECOND);
+            for (Machine known : List.of(survivor, bystander)) {
+                var _ = stage.desk.ask("drain", admin -> admin.drain(new Membership.Drain(known.id, false)));
+            }
+            stage.world.sleep(20 * SECOND);
+            assertThat(stage.status().require("status").catalog().copies()).hasSameElementsAs(heirs);
+
+            newcomer.start();
+            stage.world.sleep(15 * SECOND);
+            Member member = requireNonNull(newcomer.member());
+            assertThat(newcomer.program().look(member::health).ready()).isTrue();
+        });
+    }
+
+    @Test
+    void aLoneSurvivorThatRestartsWithAnOldViewAsksNobodyWhoWasGivenUp() {
+        Scenario.play(stage -> {
+            Stream.generate(stage.cluster::add).limit(3).forEach(_ -> {});
+            stage.world.sleep(10 * SECOND);
+            Status.Reply before = new Healing(stage).run();
+            Status.ShardStatus shard = before.shards().stream()
+                    .filter(each -> each.copies().stream().filter(before.catalog().copies()::contains).count() < 2)
+                    .findFirst()
+                    .orElseThrow();
+            List<Machine> copies = shard.copies().stream()
+                    .map(id -> stage.cluster.named(id).orElseThrow())
+                    .toList();
+            Machine survivor = copies.getFirst();
+            survivor.disk.inject(call -> call.path().getFileName().toString().startsWith("catalog")
+                    ? FakeDisk.Fault.ERROR
+                    : FakeDisk.Fault.NONE);
+            copies.subList(1, 3).forEach(stage.cluster::retire);
+            recoverAll(stage);
+
+            survivor.kill();
+            survivor.disk.heal();
+            survivor.start();
+            stage.world.sleep(10 * SECOND);
+            assertThat(stage.status().require("status").shards())
+                    .filteredOn(each -> each.leader() == null)
+                    .allSatisfy(each -> assertThat(each.waitingFor()).contains("`recover"));
+        });
+    }
+
+    /** The resume comes after the first new division has been judged, and before the old port closes. */
+    @Test
+    void aTakeThatAnEarlierDivisionLeftBehindForbidsNoLaterOne() {
+        Scenario.play(stage -> {
+            for (int commits = 0; commits < 12; commits++) {
+                String name = "divided" + commits;
+                Deploy whole = Shape.FREE.request(name, true, true);
+                IntFunction<Answer<Deploy.Reply>> divide = count -> stage.desk.ask(
+                        "deploy", admin -> admin.deploy(whole.withPartitions(new Deploy.Partitions(count, null, false))));
+                stage.desk.ask("deploy", admin -> admin.deploy(whole)).require("deploy");
+                quiet(stage, name + "/in").put("1", Resident.PATIENCE);
+                quiet(stage, name + "/out").take(Resident.PATIENCE);
+                List<Answer<Deploy.Reply>> first = new ArrayList<>();
+                stage.inBackground(() -> first.add(divide.apply(1)));
+                stage.world.sleep(commits * stage.world.mix.commitNanos());
+                Open.Builder resume =
+                        Open.newBuilder().setPort(name + "/out").setClient("quiet").setResume(true).setGeneration(2);
+                var _ = Client.send(stage, Request.newBuilder().setOpen(resume).build(), SteadyClient.SILENCE);
+                stage.world.sleep(SECOND);
+
+                assertThat(divide.apply(2).isRefused()).isEqualTo(first.getFirst().isRefused());
+            }
+        });
+    }
+
+    private static SteadyClient quiet(Stage stage, String port) {
+        return new SteadyClient(stage, port, "quiet") {
+            @Override
+            void onOutcome(Call call, @Nullable String refusal) {}
+        };
+    }
+
+    private static void recoverAll(Stage stage) {
+        stage.desk.ask("recover", admin -> admin.recover(Healing.RECOVER_ALL)).require("recover");
     }
 
     /** A restore brings back the ids of deployments, which the log of a copy may still have in their later state. */
