@@ -601,6 +601,13 @@ It now measures the sixth second, against the same 50 ms.
 | `InheritanceTest.aBagOrAPoolCrossesByItsNameAlone` | It wanted `--keep` offered where no buffer could take the items. | That refusal must offer only `--drop`. |
 | `RoutingClient` | It repeated a resume with the same generation for ever, after new partitions had ended that one. HTTP, which it stands for, draws one for each call. | Each try has its own generation. It must still get an answer, with the right `seq`. |
 
+## The cluster simulator's audits
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `FamilyAudit.finishDeploy` | It looks for uneven partitions only in the connector that it has just deployed. | That was the only one with partitions. `Archive` now has them too, and a storm may leave those uneven. |
+| `OrderBook` | Its last cancels must complete. | Stricter. One that timed out showed only as an order that had not left. |
+
 ## A review of the changes since 0.5.0
 
 This review is by a model that wrote none of the changes. It covers the sections from "Deferred shares" on, and the removed lines of the other tests since 94e081a6.

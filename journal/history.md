@@ -42,4 +42,3 @@ Chunks are now [written over the files of swept ones](reusing-files.md).
 | `Archive`, in `sim/seeds cluster` | The admin API on whole servers, also while a change is under way |
 | `faults/exactly_once/history_equals_clients_record.py` | Real servers under kills, a pause, a move, a change and a restore |
 
-No simulator draws a history together with partitions. Fault scripts cover that.

@@ -174,6 +174,29 @@ class RollingUpgradeTest {
         }
     }
 
+    @Test
+    void newComponentsAreRefusedUntilTheUpgradeIsFinished() {
+        List<String> bodies = List.of(
+                "import reo.bag; main(a, b) { bag<4>(a, b) }",
+                "import reo.pool; main(a, r, ask, got) { pool<\"value\", \"true\", 4>(a, r, ask, got) }",
+                "import reo.cancellablebag; main(a, b, c, d) { cancellablebag<\"value\", 4>(a, b, c, d) }",
+                "import reo.log; main(a, b) { log<\"1h\", 4>(a, b) }",
+                "import reo.mailbox; main(a, b, c) { mailbox<\"value\", \"1h\", 4>(a, b, c) }",
+                "import reo.stamp; main(a, b) { stamp(a, b) }");
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1")) {
+            start(cluster, "a1", Levels.LEAST_WRITTEN);
+            cluster.awaitWhole();
+            restart(cluster, "a1", NOW);
+            cluster.awaitWhole();
+            bodies.forEach(body ->
+                    assertThatThrownBy(() -> cluster.deploy("new", body)).hasMessageContaining("upgrade --finish"));
+
+            cluster.admin().upgrade(FINISH);
+            bodies.forEach(body -> cluster.deploy("new" + bodies.indexOf(body), body));
+            assertThat(cluster.status().connectors()).hasSameSizeAs(bodies);
+        }
+    }
+
     private static Stream<Fragment> fragments(TestCluster cluster, String connector) {
         String leader = requireNonNull(cluster.status().catalog().leader());
         CatalogMachine catalog =

@@ -1,6 +1,7 @@
 package dev.tidelock.sim.servers.operator;
 
 import static dev.tidelock.sim.servers.world.World.require;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.cluster.api.History;
@@ -25,12 +26,19 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import dev.tidelock.keys.PartitionNames;
+import com.google.common.collect.Maps;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.sim.servers.judge.Division;
 import org.jspecify.annotations.Nullable;
 
-/** A connector that records its steps, while an operator changes and moves it, and searches its history. That must equal what its clients did. */
+/** A connector that records its steps, whole or in partitions, while an operator changes and moves it, and searches its history. That must equal what its clients did. */
 final class Archive extends Resident {
     private static final String NAME = "archive";
     private static final int KEYS = 5;
+
+    /** The field that picks an item's partition. It differs from the history's key, so each key has steps in all. */
+    private static final String ROUTE = "route";
 
     /** A change from the queue is refused while that has items. */
     private static final List<Connector> SHAPES = Stream.of("sync(in, out)", "fifo<4>(in, out)", "fifo<1000>(in, out)")
@@ -69,11 +77,20 @@ final class Archive extends Resident {
     private final Set<Line> trimmed = new HashSet<>();
 
     private long trimmedNanos = Long.MAX_VALUE;
-    private final User writer = new User("in", "writer");
-    private final User reader = new User("out", "reader");
+    private Division division;
+
+    /** By the partitions that it begins with. */
+    private final Map<Integer, User> writers;
 
     Archive(Stage stage) {
         super(stage, NAME, "history", SHAPES);
+        division = world.chance(0.4) ? new Division(2, ROUTE) : Division.NONE;
+        writers = Maps.toMap(division.indexes(), index -> new User(index, "in", "writer"));
+    }
+
+    @Override
+    Deploy.@Nullable Partitions partitions() {
+        return division.count() == 0 ? null : new Deploy.Partitions(division.count(), ROUTE, false);
     }
 
     @Override
@@ -92,11 +109,16 @@ final class Archive extends Resident {
     void startClients() {
         whileStormy(world.mix.bulky ? 40 : 100, () -> {
             long number = stage.nextNumber();
-            writer.put(
-                    "{\"key\":%d,\"n\":%d,\"pad\":\"%s\"}".formatted(number % KEYS, number, padding()),
+            String route = "r" + number;
+            int index = division.placeOf("writer", Map.of(ROUTE, route)).orElseThrow();
+            requireNonNull(writers.get(index)).put(
+                    "{\"key\":%d,\"%s\":\"%s\",\"pad\":\"%s\"}".formatted(number % KEYS, ROUTE, route, padding()),
                     Duration.ofNanos(world.span(1500)));
         });
-        whileStormy(world.mix.bulky ? 40 : 100, () -> reader.take(Duration.ofNanos(world.span(1500))));
+        for (int index : division.indexes()) {
+            User reader = new User(index, "out", "reader");
+            whileStormy(world.mix.bulky ? 40 : 100, () -> reader.take(Duration.ofNanos(world.span(1500))));
+        }
         whileStormy(2000, this::search);
     }
 
@@ -110,6 +132,10 @@ final class Archive extends Resident {
                     .ask("undeploy " + NAME, admin -> admin.undeploy(new Undeploy(NAME, true, false)))
                     .require("undeploy");
             require(all.isEmpty() || readAll().equals(all), "an undeploy changes a history");
+            if (division.count() > 0) {
+                division = new Division(Division.MOST, ROUTE);
+                world.note("history outlives its partitions", all.size());
+            }
             begin();
             require(readAll().equals(all), "a deploy changes the history of its name");
             world.note("history outlives an undeploy", all.size());
@@ -205,8 +231,8 @@ final class Archive extends Resident {
     }
 
     private final class User extends SteadyClient {
-        User(String port, String name) {
-            super(Archive.this.stage, NAME + "/" + port, name);
+        User(int index, String port, String name) {
+            super(Archive.this.stage, (index == Division.WHOLE ? NAME : PartitionNames.of(NAME, index)) + "/" + port, name);
         }
 
         @Override

@@ -46,6 +46,7 @@ class ClusterSimulationTest {
                         "history is restored",
                         "history is searched",
                         "history outlives an undeploy",
+                        "history outlives its partitions",
                         "level is raised",
                         "log is changed",
                         "log is restored",

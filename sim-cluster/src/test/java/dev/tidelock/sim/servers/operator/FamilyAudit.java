@@ -114,6 +114,7 @@ final class FamilyAudit {
         Status.Reply status = stage.status().require("status");
         require(
                 status.connectors().stream()
+                        .filter(connector -> Family.includes(connector.name()))
                         .flatMap(connector -> connector.problems().stream())
                         .noneMatch(problem -> problem.contains("partitions")),
                 "a deploy leaves its partitions uneven: " + status.connectors());

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 
 /** A connector with clients of its own, which an operator changes and moves. It is never undeployed during a storm, nor meets a disaster. */
@@ -57,6 +58,11 @@ abstract class Resident {
         return Settings.DEFAULT;
     }
 
+    /** For its next deploy. Null if it runs whole. */
+    Deploy.@Nullable Partitions partitions() {
+        return null;
+    }
+
     /** One command of an operator's. */
     void operate() {
         if (world.chance(0.6)) {
@@ -82,7 +88,7 @@ abstract class Resident {
                         .map(node -> new PlacementRule(node, world.pick(Cluster.SITES), null, false))
                         .toList();
         var request = new Deploy(
-                name, shape, world.stormy ? rules : List.of(), settings(), false, true, List.of(), List.of(), true);
+                name, shape, world.stormy ? rules : List.of(), settings(), false, true, List.of(), List.of(), true).withPartitions(partitions());
         return stage.desk.ask("deploy " + name + " " + shape.channels() + rules, admin -> admin.deploy(request));
     }
 
