@@ -49,6 +49,21 @@ In Java, unnamed writers open on first use. In Python and TypeScript they do not
 
 `put` runs one of its old streams for each partition. One stream over all would have needed a list of numbers to repeat, and a repeat could have fired again where a throwaway name had settled and been erased.
 
+## What cannot be had
+
+**A take at every partition, and no surplus.** A reader has one caller, and takes waiting at A and B. An item comes to each at the same moment. No step spans two partitions, so neither knows of the other's, and both complete.
+If the reader then stops, and has no name to come back under, one acknowledged item has reached nobody. So it may wait at only one, and a `lossy` at the other finds no take, as promised.
+For the same reason a timeout's verdict asks the partitions one after another. At 1,024, on a busy machine, a take with a timeout of 0.2 s took 4 s in TypeScript and 14 s in Python.
+
+**A new subscriber that misses nothing, and waits for no partition.** A name takes its first item at A, while B is cut off from it and from all other servers, but not from its own writers. B cannot tell this run from one in which no such name exists.
+There it must let its items go after their time, or a full log would hold its writers for a partition that is not theirs. So one of three gives way:
+
+| Gives way | Cost |
+|---|---|
+| B drops nothing while it cannot hear all others | Each partition's writers depend on every other partition, always. |
+| The name begins at B whenever it first gets there | It has had items, and silently misses others. That was [a bug](bugs/first-take-subscribes-in-part.md). |
+| **The name's first item waits for B** | One wait in a name's life, which a reader of a subset does not have |
+
 ## How bench shares a hot port
 
 One writer's thread gives out at about 400,000 puts a second. So `bench` thins a client's Poisson stream by partition: each partition gets a client of its own, with the keys that belong there and their share of the rate.

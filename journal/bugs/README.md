@@ -111,6 +111,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A reopened reader's takes were unknown for a minute](reopened-reader-crawls.md) | fixed | clients |
 | [A repeat gives another put's outcome](repeat-gives-other-outcome.md) | fixed | clients |
 | [A writer that opened with 65,536 kept outcomes hung](restarted-writer-never-says-done.md) | fixed | clients |
+| [A retry that waited in a mailbox or a log was given again in each lease](retry-doubles-in-mailbox.md) | fixed | clients |
 | [A retry stalled behind an unread copy, or counted while it waited](retry-is-lost-on-its-way.md) | fixed | clients |
 | [A silent worker uses up tries](silent-worker-uses-up-tries.md) | fixed | clients |
 | [A large put began again for ever on connections that stall](stalls-restart-large-put.md) | fixed | clients |
@@ -432,6 +433,8 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Deploying again did not bring a lost definition back](lost-definition-stays-lost.md) | fixed | operations |
 | [Commands told the operator what was not so](operator-is-told-untruths.md) | fixed | operations |
 | [An overtaken admin call waited 55 s for its answer](overtaken-admin-call-hangs.md) | fixed | operations |
+| [`recover` brought back a step whose id another had got](recover-revives-step-id.md) | fixed | operations |
+| [Three ways in which a cluster stayed stuck around a `recover`](recovered-cluster-is-stuck.md) | fixed | operations |
 | [A recovered shard still counted as unavailable](recovered-gatherer-stays-unavailable.md) | fixed | operations |
 | [A repeated `recover` named and mended nothing](repeated-recover-names-nothing.md) | fixed | operations |
 | [A replayed `demote` gave a false reason](replayed-demotion-gives-false-reason.md) | fixed | operations |
@@ -440,6 +443,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [`dead retry` denied what it had done](retried-letters-are-denied.md) | fixed | operations |
 | [Step ids came again](step-ids-repeat.md) | fixed | operations |
 | [A lost cluster's server stopped the cluster that had its backup](stranger-stops-restored-catalog.md) | fixed | operations |
+| [`undeploy` called a log's items undelivered, though every subscriber had them](taken-log-is-called-undelivered.md) | fixed | operations |
 | [`top` counted a `join`'s groups as items](top-counts-groups-as-items.md) | fixed | operations |
 | [`trace` left steps out and reported none skipped](trace-hides-missed-steps.md) | fixed | operations |
 | [`trace` did not count the steps of a deployment that it never polled](trace-misses-brief-deployment.md) | fixed | operations |
@@ -467,6 +471,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [One broken link stopped buffers and steps](broken-link-stops-buffer.md) | fixed | progress |
 | [A connector with single steps starves on a busy server](busy-connector-starves-on-full-thread.md) | fixed | progress |
 | [A site that a step did not touch held it up](bystanding-site-blocks-steps.md) | fixed | progress |
+| [A cancel waited for good, though its buffer had room](cancel-waits-for-good.md) | fixed | progress |
 | [A change waited for a dead server, with its connector stopped](change-waits-for-dead-server.md) | fixed | progress |
 | [A low input starves while puts come and go at a remote port](churn-at-filter-starves-low.md) | fixed | progress |
 | [New connections lay unread for seconds](connections-lie-unread.md) | fixed | progress |

@@ -9,6 +9,7 @@ import static dev.tidelock.sim.cluster.Booking.DOUBLED_TOTAL;
 import static dev.tidelock.sim.cluster.Booking.binop;
 import static dev.tidelock.sim.cluster.Booking.value;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.tidelock.engine.FirstItem;
@@ -52,6 +53,23 @@ class SetAsideTest {
         clearBlockage(booking, "1");
         booking.request("1", 1);
         assertThat(booking.booked.taken).containsExactly(json("5"));
+    }
+
+    /** The first part is expected to fail, as the known issues say. No put is refused while nothing is reported. */
+    @Test
+    void aBlockageThatOnlyPutsHaveShownOutlastsAFailoverOrComesBackWithTheNext() throws IOException {
+        Booking booking = new Booking("sync(request, a) fifo<9>(free, b) " + binop("a + b"));
+        booking.free("'x'");
+        booking.request("1", 1);
+        booking.cluster.restart(0);
+        booking.cluster.run(100);
+        assertThatThrownBy(() -> assertThat(booking.holders.blocked()).hasSize(1))
+                .isInstanceOf(AssertionError.class);
+
+        booking.cluster.open("booked", "another").take();
+        booking.cluster.open("request", "another").put(value("1"));
+        booking.cluster.run(100);
+        assertThat(booking.holders.blocked()).hasSize(1);
     }
 
     @Test
