@@ -1,11 +1,16 @@
 package dev.tidelock.engine.buffer;
 
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.automaton.cel.Pipeline;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.TableRow;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -14,11 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import dev.tidelock.automaton.cel.Keys;
-import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.store.Items;
-import dev.tidelock.engine.store.KeyQueue;
-import dev.tidelock.model.Primitive;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,9 +9,9 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -48,7 +48,8 @@ public final class Journal {
         this.openRecord = openRecord;
         this.store = store;
         this.term = term;
-        // A leader in between may have drawn ids for records that never committed, and that `recover` can still bring back.
+        // A leader in between may have drawn ids for records that never committed, and that `recover` can still bring
+        // back.
         this.nextStep = store.stepLimit() + STEPS_RESERVED_AT_ONCE * distance(store.stepLimit(), term);
         this.skippedTerms = store.skippedTerms();
     }

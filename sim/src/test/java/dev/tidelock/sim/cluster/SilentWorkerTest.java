@@ -205,7 +205,8 @@ class SilentWorkerTest {
 
     @Test
     void aRetryThatAMailboxHasGivenUpComesBack() {
-        Lockstep cluster = new Way("mailbox<\"'slow'\", \"2s\", 9>(w, work, u) lossy(u, copy)", "work=0 u=0 copy=0").deploy();
+        Lockstep cluster =
+                new Way("mailbox<\"'slow'\", \"2s\", 9>(w, work, u) lossy(u, copy)", "work=0 u=0 copy=0").deploy();
         Service worker = confirming(cluster, "slow");
         worker.take();
         putJob(cluster, 6500);

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control.join;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
@@ -26,13 +27,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import java.util.Optional;
-import com.google.common.collect.Sets;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -100,9 +100,11 @@ public final class ViewKeeper {
      */
     public void start(Consumer<List<String>> found, Runnable joined) {
         calls.serve(FETCH, version -> version == 0 ? view.whole() : view.deltaSince(version));
-        calls.serve(LEADER, _ -> Optional.ofNullable(leaders.leader(Shard.CATALOG))
-                .map(view.get()::server)
-                .orElseThrow(() -> Waiting.unavailable("no leader of the catalog is known")));
+        calls.serve(
+                LEADER,
+                _ -> Optional.ofNullable(leaders.leader(Shard.CATALOG))
+                        .map(view.get()::server)
+                        .orElseThrow(() -> Waiting.unavailable("no leader of the catalog is known")));
         newcomer = !view.known();
         var _ = calls.background(() -> {
             founding.findCluster(sources -> fetchFrom(sources, FETCH_TIMEOUT), found);

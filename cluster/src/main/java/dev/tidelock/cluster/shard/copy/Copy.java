@@ -16,6 +16,7 @@ import dev.tidelock.cluster.shard.state.Feeds;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.replication.Group;
+import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.StateMachine;
 import java.time.Duration;
@@ -28,7 +29,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.tidelock.replication.GroupStatus;
 import org.jspecify.annotations.Nullable;
 
 /** This server's copy of one shard, or of the catalog, from its start until it is closed. */
@@ -237,7 +237,9 @@ public final class Copy implements LocalCopy, ChunkHolder {
     /** Whether it is alone in its log, and asks servers that are not among these. It must hear from all that it was started with. */
     boolean asksBeyond(List<String> holders) {
         GroupStatus status = group().status();
-        return status.role() == GroupStatus.Role.ASKING && status.members().size() == 1 && !holders.containsAll(expected);
+        return status.role() == GroupStatus.Role.ASKING
+                && status.members().size() == 1
+                && !holders.containsAll(expected);
     }
 
     /** See {@link EngineTerms#review}. The steward calls it now and then. */

@@ -3,12 +3,16 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.servers.world.World.require;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.History;
 import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Settings;
+import dev.tidelock.sim.servers.judge.Division;
 import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.treo.Treo;
 import dev.tidelock.verify.Call;
@@ -26,10 +30,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import dev.tidelock.keys.PartitionNames;
-import com.google.common.collect.Maps;
-import dev.tidelock.cluster.api.Deploy;
-import dev.tidelock.sim.servers.judge.Division;
 import org.jspecify.annotations.Nullable;
 
 /** A connector that records its steps, whole or in partitions, while an operator changes and moves it, and searches its history. That must equal what its clients did. */
@@ -111,9 +111,11 @@ final class Archive extends Resident {
             long number = stage.nextNumber();
             String route = "r" + number;
             int index = division.placeOf("writer", Map.of(ROUTE, route)).orElseThrow();
-            requireNonNull(writers.get(index)).put(
-                    "{\"key\":%d,\"%s\":\"%s\",\"pad\":\"%s\"}".formatted(number % KEYS, ROUTE, route, padding()),
-                    Duration.ofNanos(world.span(1500)));
+            requireNonNull(writers.get(index))
+                    .put(
+                            "{\"key\":%d,\"%s\":\"%s\",\"pad\":\"%s\"}"
+                                    .formatted(number % KEYS, ROUTE, route, padding()),
+                            Duration.ofNanos(world.span(1500)));
         });
         for (int index : division.indexes()) {
             User reader = new User(index, "out", "reader");
@@ -232,7 +234,10 @@ final class Archive extends Resident {
 
     private final class User extends SteadyClient {
         User(int index, String port, String name) {
-            super(Archive.this.stage, (index == Division.WHOLE ? NAME : PartitionNames.of(NAME, index)) + "/" + port, name);
+            super(
+                    Archive.this.stage,
+                    (index == Division.WHOLE ? NAME : PartitionNames.of(NAME, index)) + "/" + port,
+                    name);
         }
 
         @Override

@@ -17,8 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A connector with clients of its own, which an operator changes and moves. It is never undeployed during a storm, nor meets a disaster. */
 abstract class Resident {
@@ -88,7 +88,16 @@ abstract class Resident {
                         .map(node -> new PlacementRule(node, world.pick(Cluster.SITES), null, false))
                         .toList();
         var request = new Deploy(
-                name, shape, world.stormy ? rules : List.of(), settings(), false, true, List.of(), List.of(), true).withPartitions(partitions());
+                        name,
+                        shape,
+                        world.stormy ? rules : List.of(),
+                        settings(),
+                        false,
+                        true,
+                        List.of(),
+                        List.of(),
+                        true)
+                .withPartitions(partitions());
         return stage.desk.ask("deploy " + name + " " + shape.channels() + rules, admin -> admin.deploy(request));
     }
 

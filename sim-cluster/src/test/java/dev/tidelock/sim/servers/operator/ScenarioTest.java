@@ -4,25 +4,25 @@ import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.verify.Call;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import dev.tidelock.cluster.Member;
-import dev.tidelock.cluster.api.Status;
-import java.util.function.IntFunction;
-import dev.tidelock.client.proto.Open;
-import dev.tidelock.client.proto.Request;
-import dev.tidelock.verify.Call;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What rare seeds have found, told as scripts that bring it about under any seed. */
@@ -114,14 +114,16 @@ class ScenarioTest {
                     .ask("demote", admin -> admin.demote(new Membership.Demote(bystander.id, false)))
                     .require("demote");
             stage.world.sleep(SECOND);
-            List.of("b1", "c1").forEach(id -> stage.cluster.retire(stage.cluster.named(id).orElseThrow()));
+            List.of("b1", "c1")
+                    .forEach(id -> stage.cluster.retire(stage.cluster.named(id).orElseThrow()));
             Machine newcomer = stage.cluster.add();
             stage.world.sleep(5 * SECOND);
             newcomer.kill();
             survivor.start();
             stage.world.sleep(2 * SECOND);
             recoverAll(stage);
-            List<String> heirs = Stream.generate(() -> stage.cluster.add().id).limit(3).toList();
+            List<String> heirs =
+                    Stream.generate(() -> stage.cluster.add().id).limit(3).toList();
             stage.world.sleep(10 * SECOND);
             for (Machine known : List.of(survivor, bystander)) {
                 var _ = stage.desk.ask("drain", admin -> admin.drain(new Membership.Drain(known.id, false)));
@@ -143,7 +145,10 @@ class ScenarioTest {
             stage.world.sleep(10 * SECOND);
             Status.Reply before = new Healing(stage).run();
             Status.ShardStatus shard = before.shards().stream()
-                    .filter(each -> each.copies().stream().filter(before.catalog().copies()::contains).count() < 2)
+                    .filter(each -> each.copies().stream()
+                                    .filter(before.catalog().copies()::contains)
+                                    .count()
+                            < 2)
                     .findFirst()
                     .orElseThrow();
             List<Machine> copies = shard.copies().stream()
@@ -174,19 +179,24 @@ class ScenarioTest {
                 String name = "divided" + commits;
                 Deploy whole = Shape.FREE.request(name, true, true);
                 IntFunction<Answer<Deploy.Reply>> divide = count -> stage.desk.ask(
-                        "deploy", admin -> admin.deploy(whole.withPartitions(new Deploy.Partitions(count, null, false))));
+                        "deploy",
+                        admin -> admin.deploy(whole.withPartitions(new Deploy.Partitions(count, null, false))));
                 stage.desk.ask("deploy", admin -> admin.deploy(whole)).require("deploy");
                 quiet(stage, name + "/in").put("1", Resident.PATIENCE);
                 quiet(stage, name + "/out").take(Resident.PATIENCE);
                 List<Answer<Deploy.Reply>> first = new ArrayList<>();
                 stage.inBackground(() -> first.add(divide.apply(1)));
                 stage.world.sleep(commits * stage.world.mix.commitNanos());
-                Open.Builder resume =
-                        Open.newBuilder().setPort(name + "/out").setClient("quiet").setResume(true).setGeneration(2);
+                Open.Builder resume = Open.newBuilder()
+                        .setPort(name + "/out")
+                        .setClient("quiet")
+                        .setResume(true)
+                        .setGeneration(2);
                 var _ = Client.send(stage, Request.newBuilder().setOpen(resume).build(), SteadyClient.SILENCE);
                 stage.world.sleep(SECOND);
 
-                assertThat(divide.apply(2).isRefused()).isEqualTo(first.getFirst().isRefused());
+                assertThat(divide.apply(2).isRefused())
+                        .isEqualTo(first.getFirst().isRefused());
             }
         });
     }
