@@ -631,7 +631,7 @@ These were not listed:
 
 | Change | Verdict |
 |---|---|
-| Raft's `Rollbacks` starts the one good copy first, if all others of four or five were replaced (4b0a5014d) | **Weaker.** Without that, `sim/seeds raft` 8476 and 11003, of 12,000, fail `NO_SILENT_LOSS`. The others elect a leader while the good copy is down, and it is set aside on its return, where promise 7 has the shard stop. [Operations](../docs/operations.md#rollbacks-that-go-unnoticed) now says so. No test has that order. |
+| Raft's `Rollbacks` starts the one good copy first, if all others of four or five were replaced (4b0a5014d) | **Weaker.** Without that, `sim/seeds raft` 8476 and 11003, of 12,000, fail `NO_SILENT_LOSS`. The others elect a leader while the good copy is down, and it is set aside on its return, where promise 7 has the shard stop. [Operations](../docs/operations.md#rollbacks-that-go-unnoticed) said so. That has since been undone, and [the bug fixed](bugs/good-copy-returns-late.md). |
 | `GenerationsTest` no longer searched the snapshot for an unused name | **Was weaker.** It does again at level 2, and passes. At level 3, where names retire to disk, it asks only that the port lists no client. The rest is stricter, since it runs at both levels. |
 | `RaftSimulationTest`'s seed 16852, deleted | As strict. The new mix draws another run from it, and the script `gate-old-log-names-a-leaver.txt` has the case. |
 | Raft's `Scrutineer` | As strict for groups that never had more than three members. In others a restarted voter may vote again unless it has confirmed, and only confirmed votes elect. `ONE_LEADER_A_TERM` is unchanged. |
@@ -646,6 +646,12 @@ These were not listed:
 | `sim/seeds retries` | Its search has a fiftieth of the usual work, and leaves most histories undecided. |
 | `FormerNamesTest`, `BlankClientsTest` | They pin level 2's behaviour. The first was expected to fail, and now asserts a proven limit. |
 
+## A good copy that returns late
+
+| Test | Change |
+|---|---|
+| `RaftSimulationTest.aGoodCopyThatReturnsLateStopsItsRolledBackGroup` | Deleted. It was expected to fail. The ordinary seeds now have that order, and the test demands that they draw it. |
+| Raft's `Rollbacks` | The good copy may be late or cut off. Only if another has passed its gate meanwhile may the group serve from the older state, and then every copy must end without the lead, and one must show the stop. |
 
 ## Set-ups that relied on chance or speed
 

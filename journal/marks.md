@@ -43,9 +43,9 @@ Every copy starts behind the *gate*: it takes no part until the others have said
 |---|---|
 | A copy stores its cluster's id. | One of another cluster is set aside, and catches up from empty. |
 | Each term begins with a random *mark*. Snapshots keep the last 512. | Two logs are *forks* if a term's marks differ, or if one has passed an entry that the other knows to be committed, and lacks it. |
-| A copy saves the latest commit that it has heard of, once a term and when it is behind. | It neither leads nor votes below that. If no copy holds it, the group stops. |
+| A copy saves the latest commit that it has heard of, once a term and when it is behind. One of five does so [twice a second](bugs/good-copy-returns-late.md). | It neither leads nor votes below that. If no copy holds it, the group stops. |
 | A folder has a *seal*: a file named after its own birth time. | A copied folder counts as put back until it has caught up. A majority of those stops the group. |
 | A log of an earlier release has no marks. | It counts as a fork of a marked log, of one with another checksum at the same term and index, and if it was put back, of an intact one. |
 
-A fork is set aside if a majority serves without it. So it is if every majority includes an intact copy of the other side, and the fork was put back, is no member,
+A fork is set aside if a majority of three serves without it. So it is if every majority includes an intact copy of the other side, and the fork was put back, is no member,
 or knows of no commit that they lack. Otherwise the group stops until the right files are back, or `recover` names a side. What is set aside stays in `groups/shard-N.set-aside-K`.

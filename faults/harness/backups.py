@@ -143,6 +143,11 @@ class BackedUp(ByHand):
         for seal in list(self.servers[server].data.rglob("seal-*")):
             seal.rename(seal.with_name("seal-" + subprocess.getoutput(f"stat -c %.6W {seal}").replace(".", "")))
 
+    def roll_back(self, name: str, server: int, part: str = "") -> None:
+        """As a snapshot of the disk's blocks would, and with no operator standing by."""
+        copy(self.root / name / self.servers[server].id / part, self.servers[server].data / part)
+        self.reseal(server)
+
     def insist(self, server: int, method: str, port: str, **more: object) -> Answer:
         """Repeats a client's first operation at a server that is starting, as fast as it can."""
         body = {"port": port, "client": "eager", "seq": 1, "timeoutMs": 20_000, **more}

@@ -38,6 +38,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [An erased worker put a report twice](erased-worker-repeats-report.md) | limit | exactly_once |
 | [A new name got a false 412](new-name-gets-412.md) | limit | exactly_once |
 | [`recover` kept an empty shard in place of an intact one](forgotten-shard-gets-namesake.md) | limit | no_silent_loss |
+| [Four rolled-back copies went on when the fifth returned](good-copy-returns-late.md) | limit | no_silent_loss |
 | [An admin call could act twice after a network partition](admin-call-acts-twice.md) | fixed | all_or_nothing |
 | [An undeploy that was called off was said to go on](called-off-change-said-to-go-on.md) | fixed | all_or_nothing |
 | [Good puts before a bad value were reported as rejected](earlier-puts-reported-rejected.md) | fixed | all_or_nothing |

@@ -55,7 +55,7 @@ public final class History {
     }
 
     /** The last version that both have had. */
-    long lastSharedWith(Catalog view) {
+    public long lastSharedWith(Catalog view) {
         History other = view.history();
         return Streams.concat(
                         marks.keySet().stream(),

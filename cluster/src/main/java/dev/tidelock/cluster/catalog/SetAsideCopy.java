@@ -3,6 +3,7 @@ package dev.tidelock.cluster.catalog;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.SetAside;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id stands for the server and for what the copy holds, whatever its folder is called
  * @param connectors those that the shard is known to have had
+ * @param disputesAfter if not 0, the copy proves a rollback that came after this version of the catalog
  */
-public record SetAsideCopy(String id, String server, int shard, String folder, List<String> connectors) {
+public record SetAsideCopy(String id, String server, int shard, String folder, List<String> connectors, long disputesAfter) {
     public static @Nullable SetAsideCopy in(Catalog catalog, String id) {
         return catalog.facts().get(Fact.SET_ASIDE, id);
     }
@@ -22,6 +24,19 @@ public record SetAsideCopy(String id, String server, int shard, String folder, L
         return catalog.facts().table(Fact.SET_ASIDE).stream()
                 .filter(copy -> catalog.facts().get(Fact.DISMISSED, copy.id()) == null)
                 .toList();
+    }
+
+    /** One that stops the shard, since no operator has had that go on after the rollback. To dismiss it is not enough. */
+    public static Optional<SetAsideCopy> disputing(Catalog catalog, int shard) {
+        return catalog.facts().table(Fact.SET_ASIDE).stream()
+                .filter(copy -> copy.shard == shard
+                        && copy.disputesAfter > 0
+                        && catalog.history().recoveredAt(shard) <= copy.disputesAfter)
+                .findFirst();
+    }
+
+    public SetAsideCopy disputingAfter(long version) {
+        return new SetAsideCopy(id, server, shard, folder, connectors, version);
     }
 
     public static void dismiss(Edit edit, String id) {
@@ -42,7 +57,7 @@ public record SetAsideCopy(String id, String server, int shard, String folder, L
         edit.set(
                 Fact.SET_ASIDE,
                 id,
-                known == null ? this : new SetAsideCopy(id, server, shard, folder, known.connectors()));
+                known == null ? this : new SetAsideCopy(id, server, shard, folder, known.connectors, known.disputesAfter));
         if (known == null && harmless) {
             edit.set(Fact.DISMISSED, id, true);
         }

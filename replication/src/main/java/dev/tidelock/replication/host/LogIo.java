@@ -69,6 +69,7 @@ final class LogIo {
                 case Write.Committed(var known) -> run.storage.history().saveCommitted(known.term(), known.index());
                 case Write.Complete _ -> run.storage.markComplete();
                 case Write.Hollow hollow -> run.storage.markHollow(hollow.lacksChunks());
+                case Write.Disputed(var stands) -> run.storage.markDisputed(stands);
             }
         }
         append(entries);

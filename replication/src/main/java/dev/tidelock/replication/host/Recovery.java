@@ -62,6 +62,7 @@ record Recovery(Storage storage, Stored stored) {
         stored.setVote(storage.votes().term(), storage.votes().votedFor());
         stored.setIncomplete(storage.isIncomplete());
         stored.setHollow(storage.isHollow());
+        stored.setDisputed(storage.isDisputed());
         stored.setPutBack(storage.wasPutBack());
         stored.setCommitted(new Position(
                 storage.history().committedTerm(), storage.history().committedIndex()));

@@ -120,8 +120,19 @@ final class Census {
         return marks;
     }
 
-    boolean hasServingLeader() {
-        return heard.values().stream().anyMatch(forks::serves);
+    /** See {@link Forks#outvotes}. */
+    boolean isOutvoted() {
+        return heard.values().stream().anyMatch(leader -> forks.outvotes(leader, self));
+    }
+
+    /** Whether the group needs an operator whatever the missing would say. */
+    boolean showsDispute() {
+        return forked && heard.keySet().stream().anyMatch(forks::isInDispute);
+    }
+
+    /** Whether this copy is a party to that. */
+    boolean isInDispute() {
+        return forked && forks.isInDispute(self);
     }
 
     /**

@@ -13,6 +13,7 @@ import dev.tidelock.replication.raft.Message.Fetch;
 import dev.tidelock.replication.raft.Message.Lodge;
 import dev.tidelock.replication.raft.Message.Lodged;
 import dev.tidelock.replication.raft.Message.Mismatch;
+import dev.tidelock.replication.raft.Message.Objection;
 import dev.tidelock.replication.raft.Message.Offer;
 import dev.tidelock.replication.raft.Message.Pair;
 import dev.tidelock.replication.raft.Message.Piece;
@@ -61,6 +62,7 @@ public record Envelope(String groupId, Message message) {
                         .numbers(m.baseIndex(), m.awaited() ? 1 : 0)
                         .addedFlag(m.whole());
             case Committed m -> out.kind('c').position(m.snapshot()).history(m.history());
+            case Objection m -> out.kind('O').history(m.history());
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
@@ -110,6 +112,7 @@ public record Envelope(String groupId, Message message) {
                         reader.added() != 0,
                         reader.added() != 0);
             case 'c' -> new Committed(reader.position(), reader.history());
+            case 'O' -> new Objection(reader.history());
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean(), reader.added(), reader.addedTexts());

@@ -1,5 +1,7 @@
 package dev.tidelock.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +28,7 @@ final class Forks {
 
     /** The servers whose copies must be set aside. The others then agree. Empty if that takes an operator. */
     Set<String> strays() {
-        Set<String> outvoted = rivalsOfOnly(this::serves);
+        Set<String> outvoted = rivalsOfOnly(this::outvotesAll);
         return outvoted.isEmpty() ? rivalsOfOnly(this::stands) : outvoted;
     }
 
@@ -48,8 +50,29 @@ final class Forks {
         return strays;
     }
 
+    /**
+     * Whether it serves, and that settles its difference with a server's copy. Three copies start only once they have heard each other,
+     * so one that differs later has had its disk replaced. Among more, it may be the one that the others started without.
+     */
+    boolean outvotes(Answer leader, String server) {
+        return serves(leader) && (!leader.members().isWide() || yields(server, leader));
+    }
+
+    private boolean outvotesAll(Answer leader) {
+        return rivalsOf(leader).keySet().stream().allMatch(rival -> outvotes(leader, rival));
+    }
+
+    /** Whether a server's copy and another are of a wide group, and neither yields. No further answer could settle that. */
+    boolean isInDispute(String server) {
+        Answer own = requireNonNull(answers.get(server));
+        return rivalsOf(own).entrySet().stream()
+                .anyMatch(rival -> rival.getValue().members().isWide()
+                        && !yields(server, rival.getValue())
+                        && !yields(rival.getKey(), own));
+    }
+
     /** Whether it leads a majority in a term that it has confirmed. A deposed leader's word alone is no evidence. */
-    boolean serves(Answer leader) {
+    private boolean serves(Answer leader) {
         Map<String, Answer> followers = Maps.filterValues(
                 answers,
                 answer -> answer.term() == leader.term()
@@ -69,10 +92,11 @@ final class Forks {
                 Maps.filterValues(answers, answer -> answer.isIntact() && !answer.conflictsWith(side));
         return side.isIntact()
                 && !side.members().isQuorum(server -> !backers.containsKey(server))
-                && rivalsOf(side).entrySet().stream().allMatch(rival -> yields(rival.getKey(), rival.getValue(), side));
+                && rivalsOf(side).keySet().stream().allMatch(rival -> yields(rival, side));
     }
 
-    private static boolean yields(String server, Answer rival, Answer side) {
+    private boolean yields(String server, Answer side) {
+        Answer rival = requireNonNull(answers.get(server));
         return rival.putBack()
                 || !side.members().all().contains(server)
                 || (side.history().isConfirmed() && side.history().covers(rival.history()));

@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Election} has each confirmed. A forgotten acknowledgement is harmless if its leader has answered the first pass, whose
  * log is then within the floor. Otherwise the second pass is a <i>fence</i>: each copy leaves the highest term heard before it
  * answers, so no leader that this copy has ever acknowledged can commit more than the answers show.
+ *
+ * <p>If all the others were rolled back, the one that they spared is the only one to know. It then <i>objects</i>, which sends them back
+ * to their gates. A wide group that has stopped spares nobody, also after a restart.
  */
 final class Gate {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -85,10 +88,14 @@ final class Gate {
     /** One fence in a run is enough. More would keep ending the elections that this copy waits for. */
     private boolean hasFenced;
 
+    /** See {@link Write.Disputed}. */
+    private boolean disputed;
+
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long askAtNanos;
 
-    Gate(Raft raft) {
+    Gate(Raft raft, boolean disputed) {
+        this.disputed = disputed;
         this.raft = raft;
         this.host = raft.host;
     }
@@ -132,7 +139,28 @@ final class Gate {
                 nonce, firstPass != null && !open, inherited().map(Promise::id).orElse(0L), fence);
         Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, question));
         List.copyOf(vouched.values()).forEach(this::askWitness);
+        if (stop != null && raft.members().isWide() && host.hasNoEarlierRelease()) {
+            upholdStop(requireNonNull(allPasses));
+        }
         review(pass);
+    }
+
+    private void upholdStop(Census latest) {
+        if (!open) {
+            noteDispute();
+        }
+        boolean aloneKnows = stop == Stop.BEHIND && !latest.reaches(raft.knownCommit.position());
+        if (latest.isInDispute() || (aloneKnows && !raft.answer().putBack())) {
+            var objection = new Message.Objection(raft.history());
+            raft.others().forEach(server -> host.send(server, objection));
+        }
+    }
+
+    void noteDispute() {
+        if (!disputed) {
+            disputed = true;
+            raft.writes.issue(new Write.Disputed(true));
+        }
     }
 
     private Census newCensus() {
@@ -208,6 +236,8 @@ final class Gate {
             host.setAside("it is not of the history that the other copies have");
         } else if (census.missing().isEmpty()) {
             conclude(census);
+        } else if (census.showsDispute()) {
+            stop = Stop.FORKED;
         } else if (census.waitsInVain()) {
             stop = Stop.BEHIND;
         } else if (maySpareTheSilent(census)) {
@@ -217,6 +247,7 @@ final class Gate {
 
     private boolean maySpareTheSilent(Census census) {
         return host.nowNanos() >= sparingFromNanos
+                && !disputed
                 && host.hasNoEarlierRelease()
                 && census.canSpareTheSilent()
                 && requireNonNull(allPasses).showsOneBadDiskAtMost();
@@ -234,7 +265,7 @@ final class Gate {
         stopSuspected = found.isPresent();
         if (found.equals(Optional.of(Stop.BEHIND))) {
             stop = Stop.BEHIND;
-            if (census.hasServingLeader() && !census.reaches(raft.knownCommit.position())) {
+            if (census.isOutvoted() && !census.reaches(raft.knownCommit.position())) {
                 host.setAside("it was catching up with a history that the serving copies do not have");
             }
         } else if (found.isPresent()) {
@@ -260,6 +291,10 @@ final class Gate {
         }
         if (!open) {
             open = true;
+            if (disputed) {
+                disputed = false;
+                raft.writes.issue(new Write.Disputed(false));
+            }
             inherited().ifPresent(raft.pairing::inherit);
             vouched.clear();
             spentTerm = Math.max(first.highestTerm(), second.highestTerm());

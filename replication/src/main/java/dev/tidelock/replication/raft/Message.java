@@ -73,6 +73,9 @@ public sealed interface Message {
     /** From a {@link Hollow} copy that has no leader: its snapshot ends at this entry, which has therefore committed. */
     record Committed(Position snapshot, History history) implements Message {}
 
+    /** From a copy whose {@link Gate} has found that the others, who may have started without it, lack what it knows to be committed. */
+    record Objection(History history) implements Message {}
+
     /** The leader has no other follower, so this one should {@linkplain Pairing promise} to deal only with it. */
     record Pair(long term) implements InTerm {}
 

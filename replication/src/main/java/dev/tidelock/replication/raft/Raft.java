@@ -90,10 +90,10 @@ public final class Raft {
         log = new RaftLog(host, writes, stored, Members.of(plan.members()), custody::keepOnly);
         // An operator who names survivors gives up whatever they lack.
         boolean givenUp = plan.forced() && !log.last().reaches(stored.committed);
-        knownCommit = new KnownCommit(log, writes, givenUp ? Position.EMPTY : stored.committed);
+        knownCommit = new KnownCommit(log, writes, host::nowNanos, givenUp ? Position.EMPTY : stored.committed);
         fingerprints = history().isUnmarked() ? Fingerprints.sample(log, stored.checksums.build()) : Fingerprints.NONE;
         hollow = new Hollow(this, stored.hollow);
-        gate = new Gate(this);
+        gate = new Gate(this, stored.disputed);
         pairing = new Pairing(this);
         election = new Election(this);
         // The vote file may have been damaged.
@@ -262,6 +262,10 @@ public final class Raft {
         checkState(leading == null || log.matches(snapshot.position()), "a leader's log lacks a committed entry");
         long previousIndex = log.snapshot().index();
         log.snapshotSaved(snapshot);
+        if (log.members().isWide()) {
+            // A snapshot that a leader contradicts must count as evidence in the gate.
+            knownCommit.saveIfRisen();
+        }
         long sentIndex = leading == null ? Long.MAX_VALUE : leading.sentToAllIndex();
         if (sentIndex >= previousIndex || ++snapshotsHeld > SNAPSHOTS_HELD) {
             snapshotsHeld = 0;
@@ -320,6 +324,7 @@ public final class Raft {
             }
             case Reply reply -> gate.hear(from, reply);
             case Message.Committed committed -> hollow.hear(committed);
+            case Message.Objection objection -> heed(from, objection);
             case Absent absent -> {
                 gate.hear(from, absent);
                 if (leading != null) {
@@ -387,8 +392,26 @@ public final class Raft {
     /** Only the gate hears enough copies to judge a fork. A former member's must not disturb a group that has a leader. */
     private void meetFork(String server) {
         if (log.members().all().contains(server) || (leader == null && !plan.forced())) {
-            host.restart(server + " leads another history");
+            returnToGate(server + " leads another history");
         }
+    }
+
+    /** A copy behind its gate hears the objector there. One that an operator has overruled may not have been told yet. */
+    private void heed(String server, Message.Objection objection) {
+        if (gate.isOpen()
+                && log.members().isWide()
+                && log.members().all().contains(server)
+                && !isRecovering()
+                && !gate.isGivenUp(objection.history())) {
+            gate.noteDispute();
+            returnToGate(server + " knows of saved records that the group lacks");
+        }
+    }
+
+    /** What it knows to be committed is its evidence there. */
+    private void returnToGate(String reason) {
+        knownCommit.saveIfRisen();
+        writes.afterSaved(() -> host.restart(reason));
     }
 
     /** For what marks do not show: a fork within one term, or from before there were marks. */

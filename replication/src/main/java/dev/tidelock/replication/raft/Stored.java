@@ -22,6 +22,7 @@ public final class Stored {
     boolean incomplete;
     boolean putBack;
     boolean hollow;
+    boolean disputed;
     Position committed = Position.EMPTY;
 
     @Nullable
@@ -86,6 +87,11 @@ public final class Stored {
     /** See {@link Hollow}. */
     public void setHollow(boolean hollow) {
         this.hollow = hollow;
+    }
+
+    /** The last {@link Write.Disputed}. */
+    public void setDisputed(boolean disputed) {
+        this.disputed = disputed;
     }
 
     /** The last {@link Write.Committed}. */

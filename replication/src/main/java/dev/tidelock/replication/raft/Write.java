@@ -28,4 +28,7 @@ public sealed interface Write {
 
     /** The copy begins or ceases to be {@link dev.tidelock.replication.raft.Hollow}. */
     record Hollow(boolean lacksChunks) implements Write {}
+
+    /** The group has stopped, so this copy's {@link Gate} spares nobody; or that has been settled. */
+    record Disputed(boolean stands) implements Write {}
 }

@@ -24,6 +24,7 @@ public final class Storage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
     private static final String INCOMPLETE = "incomplete";
     private static final String HOLLOW = "hollow";
+    private static final String DISPUTED = "disputed";
     private static final String ASIDE = "damaged";
     private static final String CHUNKS = "chunks";
 
@@ -39,6 +40,7 @@ public final class Storage implements Closeable {
     private final HistoryFile history;
     private final boolean putBack;
     private final boolean hollow;
+    private final boolean disputed;
     private volatile boolean incomplete;
 
     /**
@@ -70,8 +72,9 @@ public final class Storage implements Closeable {
         Closer opened = Closer.create();
         try {
             votes = opened.register(new VoteFile(disk, folder.vote()));
-            incomplete = disk.kind(directory.resolve(INCOMPLETE)) != Disk.Kind.NOTHING;
-            hollow = disk.kind(directory.resolve(HOLLOW)) != Disk.Kind.NOTHING;
+            incomplete = isMarked(INCOMPLETE);
+            hollow = isMarked(HOLLOW);
+            disputed = isMarked(DISPUTED);
             snapshots = openSnapshots();
             chunks = new ChunkStore(disk, data.resolve(CHUNKS));
             history = opened.register(new HistoryFile(disk, data));
@@ -192,10 +195,27 @@ public final class Storage implements Closeable {
     }
 
     public void markHollow(boolean lacksChunks) throws IOException {
-        if (lacksChunks) {
-            disk.replace(directory.resolve(HOLLOW), new byte[0]);
+        mark(HOLLOW, lacksChunks);
+    }
+
+    /** Whether it was marked as a copy of a stopped group when it was opened. */
+    public boolean isDisputed() {
+        return disputed;
+    }
+
+    public void markDisputed(boolean stands) throws IOException {
+        mark(DISPUTED, stands);
+    }
+
+    private boolean isMarked(String name) throws IOException {
+        return disk.kind(directory.resolve(name)) != Disk.Kind.NOTHING;
+    }
+
+    private void mark(String name, boolean marked) throws IOException {
+        if (marked) {
+            disk.replace(directory.resolve(name), new byte[0]);
         } else {
-            disk.delete(directory.resolve(HOLLOW));
+            disk.delete(directory.resolve(name));
             disk.syncDirectory(directory);
         }
     }

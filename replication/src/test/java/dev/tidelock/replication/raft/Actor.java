@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.replication.storage.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
@@ -24,6 +25,7 @@ final class Actor implements Host {
     @Nullable
     Checkpoint snapshot;
 
+    boolean disputed;
     boolean stalled;
 
     private final Stage stage;
@@ -32,6 +34,10 @@ final class Actor implements Host {
     private @Nullable Raft raft;
     private @Nullable String fetchingFrom;
     private boolean stray;
+    private boolean restarting;
+    private Backup backup = new Backup(Map.of(), vote, committed);
+
+    private record Backup(Map<Long, Entry> entries, Write.Vote vote, Position committed) {}
 
     Actor(Stage stage, String id) {
         this.stage = stage;
@@ -55,6 +61,7 @@ final class Actor implements Host {
         entries.tailMap(snapshot == null ? 0 : snapshot.index(), false).values().forEach(stored::add);
         stored.setVote(vote.term(), vote.votedFor());
         stored.setCommitted(committed);
+        stored.setDisputed(disputed);
         if (snapshot != null) {
             stored.setSnapshot(snapshot);
         }
@@ -75,6 +82,19 @@ final class Actor implements Host {
         vote = new Write.Vote(0, "");
         committed = Position.EMPTY;
         snapshot = null;
+        disputed = false;
+    }
+
+    /** For a disk without a snapshot. */
+    void backUp() {
+        backup = new Backup(Map.copyOf(entries), vote, committed);
+    }
+
+    void rollBack() {
+        wipe();
+        entries.putAll(backup.entries());
+        vote = backup.vote();
+        committed = backup.committed();
     }
 
     void takeSnapshot() {
@@ -108,6 +128,12 @@ final class Actor implements Host {
                 raft().saved(1);
             }
         }
+        if (restarting) {
+            restarting = false;
+            Raft.Plan plan = raft().plan;
+            crash();
+            start(plan);
+        }
     }
 
     private void save(Write write) {
@@ -120,6 +146,7 @@ final class Actor implements Host {
             case Write.Restart _ -> entries.clear();
             case Write.Release release -> entries.headMap(release.firstIndex()).clear();
             case Write.Committed known -> committed = known.position();
+            case Write.Disputed(var stands) -> disputed = stands;
             case Write.Shrink _, Write.Complete _, Write.Hollow _ -> {}
         }
     }
@@ -137,7 +164,8 @@ final class Actor implements Host {
 
     @Override
     public void restart(String reason) {
-        throw new IllegalStateException(id + " restarts: " + reason);
+        stage.tell(id + " restarts: " + reason);
+        restarting = true;
     }
 
     @Override

@@ -36,6 +36,7 @@ final class Stage {
     private long nowNanos;
     private long nonces;
     private boolean quiet;
+    private boolean rolledBack;
 
     /** Plays commands that are separated by semicolons, and returns what happened. */
     List<String> play(String commands) {
@@ -64,6 +65,11 @@ final class Stage {
             case "start" -> named.forEach(actor -> actor.start(new Raft.Plan(members, false)));
             case "crash" -> named.forEach(Actor::crash);
             case "wipe" -> named.forEach(Actor::wipe);
+            case "backup" -> named.forEach(Actor::backUp);
+            case "rollback" -> {
+                named.forEach(Actor::rollBack);
+                rolledBack = true;
+            }
             case "stall" -> named.forEach(actor -> actor.stalled = true);
             case "resume" -> named.forEach(actor -> actor.stalled = false);
             case "suspect" -> suspicions.add(List.of(words.getFirst(), words.getLast()));
@@ -205,7 +211,7 @@ final class Stage {
                 tell(id + " leads in term " + raft.term());
             }
         }
-        for (long index = raft.baseIndex(); index <= raft.commitIndex(); index++) {
+        for (long index = raft.baseIndex(); !rolledBack && index <= raft.commitIndex(); index++) {
             Position position = raft.log.positionAt(index);
             Position first = committed.computeIfAbsent(index, _ -> position);
             checkState(first.equals(position), "%s has committed %s in place of %s", id, position, first);

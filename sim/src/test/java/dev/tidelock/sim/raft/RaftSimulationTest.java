@@ -1,7 +1,6 @@
 package dev.tidelock.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.sim.cluster.Seeds;
 import java.util.stream.LongStream;
@@ -10,14 +9,6 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 1);
     private static final long SEEDS = Long.getLong("sim.seeds", 5000);
-
-    /** Expected to fail, as the known issues say: when it stops throwing, always let that copy be late. */
-    @Test
-    void aGoodCopyThatReturnsLateStopsItsRolledBackGroup() {
-        assertThatThrownBy(() -> ScopedValue.where(Rollbacks.GOOD_COPY_MAY_BE_LATE, true)
-                        .call(() -> RaftSimulation.run(8476, false)))
-                .hasStackTraceContaining("NO_SILENT_LOSS");
-    }
 
     @Test
     void invariantsHoldUnderFaultsAndEveryRarePathRuns() {
@@ -39,6 +30,8 @@ class RaftSimulationTest {
                         "disk is foreign",
                         "disk is old",
                         "disk is old and its seal whole",
+                        "good copy is cut off",
+                        "good copy is late",
                         "group stops: BEHIND",
                         "group stops: DAMAGED",
                         "group stops: FORKED",
@@ -56,6 +49,7 @@ class RaftSimulationTest {
                         "snapshot is fetched",
                         "snapshot is restored",
                         "state is emptied",
+                        "stop outlasts its witness",
                         "survivors are named",
                         "term is fenced",
                         "votes are to be confirmed");

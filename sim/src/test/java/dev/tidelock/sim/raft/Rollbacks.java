@@ -4,6 +4,7 @@ import static dev.tidelock.sim.raft.Invariant.NO_NEEDLESS_STOP;
 import static dev.tidelock.sim.raft.Invariant.NO_SILENT_LOSS;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.GroupStatus.Stop;
 import dev.tidelock.sim.raft.Drive.Replacement;
 import dev.tidelock.sim.raft.Referee.State;
@@ -22,9 +23,6 @@ import java.util.Optional;
 final class Rollbacks {
     static final String ACKNOWLEDGES = "entries are acknowledged after a rollback";
 
-    /** Bound only to show the known issue of a good copy that returns after the others have chosen a leader. */
-    static final ScopedValue<Boolean> GOOD_COPY_MAY_BE_LATE = ScopedValue.newInstance();
-
     private static final int ROUNDS = 5;
     private static final long LASTING_NANOS = 3_000_000_000L;
 
@@ -35,6 +33,8 @@ final class Rollbacks {
         GOES_ON,
         STOPS_OR_KEEPS_ALL,
         STOPS,
+        /** The same as {@link #STOPS_OR_KEEPS_ALL}, but it may first serve, since it has started without the only good copy. */
+        STOPS_LATE_OR_KEEPS_ALL,
         /** No copy can tell. */
         ANYTHING
     }
@@ -77,11 +77,15 @@ final class Rollbacks {
     }
 
     private Expectation replaceSome(State before) {
+        boolean wide = members.size() > 3;
         int count = world.chance(0.4) ? members.size() : 1 + world.random.nextInt(members.size());
+        boolean aimed = wide && world.chance(0.3);
+        count = aimed ? members.size() - 1 : count;
+        boolean maySpareTheGood = wide && count == members.size() - 1;
         List<Server> restarted = world.chance(0.5) ? members : members.subList(0, count);
         restarted.forEach(this::crash);
         List<Replacement> kinds = List.of(Replacement.values());
-        List<Replacement> choices = world.chance(0.4) ? List.of(Replacement.OLD_BLOCKS) : kinds;
+        List<Replacement> choices = aimed || world.chance(0.4) ? List.of(Replacement.OLD_BLOCKS) : kinds;
         int evident = 0;
         boolean hiddenFork = false;
         for (Server server : members.subList(0, count)) {
@@ -94,22 +98,58 @@ final class Rollbacks {
             evident += how == Replacement.OLD_FILES || how == Replacement.FOREIGN ? 1 : 0;
             hiddenFork |= how == Replacement.OLD_BLOCKS && !group.referee.includes(before, backup.state());
         }
-        if (count > 1
-                && count == members.size() - 1
-                && members.size() > 3
-                && !GOOD_COPY_MAY_BE_LATE.isBound()
-                && !members.getLast().isUp()) {
-            // Otherwise it would be the one that is spared, and no other has a sign of the loss.
-            members.getLast().start();
-            world.clock.runFor(LASTING_NANOS / 3);
+        boolean late = false;
+        if (maySpareTheGood) {
+            late = startWithout(members.getLast());
+        } else {
+            restarted.forEach(this::startSoon);
         }
-        restarted.stream().filter(server -> !server.isUp()).forEach(this::startSoon);
         if (2 * evident > members.size()) {
             return Expectation.STOPS;
+        } else if (late) {
+            return Expectation.STOPS_LATE_OR_KEEPS_ALL;
         } else if (count == members.size()) {
             return Expectation.ANYTHING;
         }
         return count == 1 && !hiddenFork ? Expectation.GOES_ON : Expectation.STOPS_OR_KEEPS_ALL;
+    }
+
+    /** Starts all others, and lets this one join them at any time. Returns whether any had passed its gate without it. */
+    private boolean startWithout(Server good) {
+        List<Server> others = members.stream().filter(server -> !server.equals(good)).toList();
+        boolean cutOff = good.isUp() && world.chance(0.7);
+        if (cutOff) {
+            world.network.split(List.of(good), Long.MAX_VALUE);
+        }
+        boolean away = cutOff || !good.isUp();
+        others.forEach(this::startSoon);
+        group.setLoading(away && world.chance(0.5));
+        world.clock.runFor(world.span(5000));
+        group.setLoading(false);
+        boolean spared = away
+                && others.stream()
+                        .map(server -> copyOn(server).replica.status().role())
+                        .anyMatch(role -> role != Role.ASKING && role != Role.STRANDED);
+        if (spared) {
+            world.note(cutOff ? "good copy is cut off" : "good copy is late", good);
+        }
+        world.network.split(List.of(good), 0);
+        if (!good.isUp()) {
+            good.start();
+        }
+        return spared;
+    }
+
+    /** Only an operator ends a stop, even if the copy that knew better is gone and all the others restart. */
+    private void loseWitness() {
+        Server good = members.getLast();
+        members.forEach(this::crash);
+        members.stream().filter(server -> !server.equals(good)).forEach(Server::start);
+        world.clock.runFor(LASTING_NANOS);
+        NO_SILENT_LOSS.require(group.copies().stream().noneMatch(Copy::leads), "it forgets its stop: %s", group);
+        world.note("stop outlasts its witness", good);
+        good.start();
+        group.await("does not stop again", () -> stop().isPresent());
     }
 
     /** Empties one disk, and all the others as soon as that copy has begun to catch up. */
@@ -141,9 +181,16 @@ final class Rollbacks {
         boolean keepsAll = group.referee.includes(group.referee.latest(), before);
         NO_NEEDLESS_STOP.require(stop.isEmpty() || expected != Expectation.GOES_ON, "%s", group);
         NO_SILENT_LOSS.require(!serves || expected != Expectation.STOPS, "it goes on from copied folders: %s", group);
+        boolean hasStoppedLate = !keepsAll && expected == Expectation.STOPS_LATE_OR_KEEPS_ALL && stop.isPresent() && !serves;
         NO_SILENT_LOSS.require(
-                keepsAll || expected == Expectation.ANYTHING, "it goes on without %s: %s", before, group);
+                keepsAll || hasStoppedLate || expected == Expectation.ANYTHING,
+                "it goes on without %s: %s",
+                before,
+                group);
         if (stop.isPresent()) {
+            if (hasStoppedLate && world.chance(0.5)) {
+                loseWitness();
+            }
             world.note("group stops: " + stop.get(), group);
             Collections.shuffle(members, world.random);
             group.recover(copies());
@@ -169,9 +216,11 @@ final class Rollbacks {
     }
 
     private List<Copy> copies() {
-        return members.stream()
-                .map(server -> requireNonNull(server.copies.get(group.group)))
-                .toList();
+        return members.stream().map(this::copyOn).toList();
+    }
+
+    private Copy copyOn(Server server) {
+        return requireNonNull(server.copies.get(group.group));
     }
 
     private void empty(Server server) {

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.replication.ClosedCopy;
 import dev.tidelock.replication.raft.History;
+import dev.tidelock.replication.raft.Members;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -42,8 +43,12 @@ public final class SetAsideFolders {
      *
      * @param log what its shard must hold for it to be of no concern; null if there is no comparing them
      * @param harmless whether it is known that no connector was on it
+     * @param claim null unless its shard may have started without it
      */
-    record Found(SetAsideCopy copy, @Nullable History log, boolean harmless) {}
+    record Found(SetAsideCopy copy, @Nullable History log, boolean harmless, @Nullable Claim claim) {}
+
+    /** A shard that lacks what the log knows to be committed was rolled back after that version of the catalog. */
+    record Claim(History log, long version) {}
 
     private final String self;
     private final DataFolder folder;
@@ -54,6 +59,9 @@ public final class SetAsideFolders {
     /** By shard, the latest view that gave this server a copy. */
     private final Map<Integer, Catalog> assignedBy = new HashMap<>();
 
+    /** By shard, the latest view that made this server a member, of those from before the present look. */
+    private final Map<Integer, Catalog> memberIn = new HashMap<>();
+
     private Map<Path, Optional<Found>> known = Map.of();
     private volatile List<Found> found = List.of();
 
@@ -61,6 +69,7 @@ public final class SetAsideFolders {
         this.self = self;
         this.folder = folder;
         noteAssigned(stored);
+        noteMember(stored);
         assignedBy
                 .keySet()
                 .forEach(shard ->
@@ -93,6 +102,8 @@ public final class SetAsideFolders {
             return;
         }
         known = now;
+        memberIn.keySet().retainAll(stored);
+        noteMember(catalog);
         found = now.values().stream().flatMap(Optional::stream).toList();
     }
 
@@ -102,12 +113,26 @@ public final class SetAsideFolders {
                 .forEach(shard -> assignedBy.put(shard.id(), catalog));
     }
 
+    private void noteMember(Catalog catalog) {
+        catalog.shards().stream()
+                .filter(shard -> shard.copies().contains(self))
+                .forEach(shard -> memberIn.put(shard.id(), catalog));
+    }
+
+    /** Three copies never start without the third, and a catalog that was rolled back is stopped by the servers' views. */
+    private @Nullable Claim claim(int shard, History log, Catalog catalog) {
+        Catalog member = memberIn.get(shard);
+        return member != null && shard != Shard.CATALOG && Members.of(member.copies(shard)).isWide()
+                ? new Claim(log, catalog.history().lastSharedWith(member))
+                : null;
+    }
+
     /** Empty for the copy of an unrelated cluster, which holds nothing that this one acknowledged. */
     private Optional<Found> read(Path path, Matcher name, Catalog catalog) {
         int shard = Integer.parseInt(name.group(1));
         if (catalog.shards().get(shard) == null && name.group(2) == null) {
             // Its shard is forgotten, so it may still be running.
-            return Optional.of(found(path, shard, "", null, catalog));
+            return Optional.of(found(path, shard, "", null, null, catalog));
         }
         try {
             ClosedCopy copy = ClosedCopy.read(folder.disk(), path);
@@ -118,10 +143,11 @@ public final class SetAsideFolders {
             // A term's mark stands for all that came before it.
             String contents = log.last() + " " + Iterables.getLast(log.marks(), null);
             boolean givenUp = name.group(3) != null || mayBeGivenUp(shard, name.group(2) == null, catalog);
-            return Optional.of(found(path, shard, contents, givenUp ? log.allCommitted() : log, catalog));
+            History counted = givenUp ? log.allCommitted() : log;
+            return Optional.of(found(path, shard, contents, counted, claim(shard, log, catalog), catalog));
         } catch (IOException e) {
             LOG.warn("Cannot tell what the copy in {} holds: {}", path, e.getMessage());
-            return Optional.of(found(path, shard, path.getFileName().toString(), null, catalog));
+            return Optional.of(found(path, shard, path.getFileName().toString(), null, null, catalog));
         }
     }
 
@@ -133,7 +159,7 @@ public final class SetAsideFolders {
                 || Math.max(history.recoveredAt(shard), history.recoveredAt(Shard.CATALOG)) > assigned;
     }
 
-    private Found found(Path path, int shard, String contents, @Nullable History log, Catalog catalog) {
+    private Found found(Path path, int shard, String contents, @Nullable History log, @Nullable Claim claim, Catalog catalog) {
         String id = Hashing.sha256()
                 .hashString(self + " " + shard + " " + contents, UTF_8)
                 .toString()
@@ -147,7 +173,7 @@ public final class SetAsideFolders {
                 .sorted()
                 .toList();
         boolean harmless = names.isEmpty() && shard != Shard.CATALOG && connectorsAtStart.containsKey(shard);
-        return new Found(new SetAsideCopy(id, self, shard, path.toAbsolutePath().toString(), names), log, harmless);
+        return new Found(new SetAsideCopy(id, self, shard, path.toAbsolutePath().toString(), names, 0), log, harmless, claim);
     }
 
     private static Stream<String> connectors(Catalog catalog, int shard) {

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.aside.SetAsideFolders.Claim;
 import dev.tidelock.cluster.shard.aside.SetAsideFolders.Found;
 import dev.tidelock.cluster.shard.query.LogReports;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
@@ -93,6 +94,10 @@ public final class SetAsideWatch {
         if (found.log() != null && isCovered(copy.shard(), found.log())) {
             return covered.add(copy.id());
         }
+        Claim claim = found.claim();
+        if (claim != null && !isCovered(copy.shard(), claim.log())) {
+            copy = copy.disputingAfter(claim.version());
+        }
         LOG.warn(
                 "The copy in {} holds records that {} lacks. It had {}",
                 copy.folder(),
@@ -101,8 +106,11 @@ public final class SetAsideWatch {
         return leaders.call(Shard.CATALOG, REPORT, new Report(copy, found.harmless()), PATIENCE);
     }
 
-    /** It asks the copies that the catalog names, since whoever claims to lead may have been given up too. */
-    private boolean isCovered(int shard, History log) {
+    /**
+     * Whether the shard has all that the log knows to be committed. It asks the copies that the catalog names, since whoever claims to
+     * lead may have been given up too. Throws if too few answer.
+     */
+    public boolean isCovered(int shard, History log) {
         List<String> servers = view.get().copies(shard);
         Collection<LogReport> reports = LogReports.ask(calls, shard, servers).values();
         if (reports.stream().anyMatch(report -> report.covers(log))) {

@@ -57,7 +57,7 @@ public final class Copies implements ChunkHolders {
     /** Those of {@link #stored} that the catalog denies this server, and is not known to have taken from it. */
     private final Set<Integer> setAside = ConcurrentHashMap.newKeySet();
 
-    /** Whether the disk failed to delete a copy that has moved. */
+    /** Whether a copy that has moved could not yet be compared with its shard, or deleted. */
     private volatile boolean hasLeftovers;
 
     /** By shard, the version of the latest view that gave this server a copy. */
@@ -319,7 +319,7 @@ public final class Copies implements ChunkHolders {
     }
 
     /** Deletes the copies that the catalog has moved elsewhere. The catalog must be a recent one. */
-    public void destroyUnassigned(Catalog catalog) {
+    public void destroyUnassigned(Catalog catalog, ReplacedCopy.Comparison comparison) {
         List<Integer> moved = catalog.shards().stream()
                 .filter(shard -> stored.contains(shard.id()) && !shard.holders().contains(self))
                 .map(Shard::id)
@@ -331,20 +331,40 @@ public final class Copies implements ChunkHolders {
             long assigned = assignedAt.getOrDefault(shard, 0L);
             History history = catalog.history();
             // A copy that `recover` gave up may have records that no other has.
-            if (assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)) {
-                LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
-                try {
-                    replication.destroyGroup(Shard.groupId(shard));
-                    stored.remove(shard);
-                } catch (UncheckedIOException e) {
-                    LOG.warn("Cannot delete the copy of {} yet: {}", Shard.label(shard), e.getMessage());
+            ReplacedCopy.Fate fate = assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)
+                    ? new ReplacedCopy(self, folder, shard, copy).fate(catalog, comparison)
+                    : ReplacedCopy.Fate.KEEP;
+            switch (fate) {
+                case DELETE -> destroy(shard, catalog);
+                case KEEP -> {
+                    assignedAt.remove(shard);
+                    keepUnused(shard, copy);
+                }
+                case ASK_AGAIN -> {
                     hasLeftovers = true;
+                    keepUnused(shard, copy);
                 }
-            } else if (setAside.add(shard)) {
-                LOG.warn("Keeping the copy of {} unused, since it may hold what the others lack", Shard.label(shard));
-                if (copy != null) {
-                    copy.group().close();
-                }
+            }
+        }
+    }
+
+    private void destroy(int shard, Catalog catalog) {
+        LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
+        try {
+            replication.destroyGroup(Shard.groupId(shard));
+            stored.remove(shard);
+            setAside.remove(shard);
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot delete the copy of {} yet: {}", Shard.label(shard), e.getMessage());
+            hasLeftovers = true;
+        }
+    }
+
+    private void keepUnused(int shard, @Nullable Copy copy) {
+        if (setAside.add(shard)) {
+            LOG.warn("Keeping the copy of {} unused, since it may hold what the others lack", Shard.label(shard));
+            if (copy != null) {
+                copy.group().close();
             }
         }
     }

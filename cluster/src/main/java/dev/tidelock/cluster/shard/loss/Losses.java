@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.RestoreMark;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.StoredPart;
@@ -51,6 +52,10 @@ public final class Losses {
 
     public static String knownToNeighbour(String connector) {
         return "a neighbouring shard knows of a later state of " + connector;
+    }
+
+    static String knownToFormerCopy(SetAsideCopy copy) {
+        return "its former copy on " + copy.server() + " knows of saved records that it lacks";
     }
 
     /** The connectors about which the shard has missed an order that the catalog has seen it obey. */

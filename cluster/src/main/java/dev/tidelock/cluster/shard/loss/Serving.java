@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard.loss;
 
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.History;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public sealed interface Serving {
             int shard, ShardMachine.Holdings holdings, Catalog catalog, @Nullable Rollback seen) {
         return Recoveries.stoppedFor(shard, holdings, catalog)
                 .map(Losses::knownToNeighbour)
+                .or(() -> SetAsideCopy.disputing(catalog, shard).map(Losses::knownToFormerCopy))
                 .orElse(seen == null ? null : seen.reason());
     }
 }

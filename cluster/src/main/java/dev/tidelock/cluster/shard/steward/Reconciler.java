@@ -195,7 +195,7 @@ public final class Reconciler implements AutoCloseable {
         boolean assigns = news || (choresDue && copies.anyFailed());
         if (assigns && confirmed) {
             // Before the view is saved: a server that starts with a copy which its view lacks must keep it for good.
-            copies.destroyUnassigned(catalog);
+            copies.destroyUnassigned(catalog, setAside::isCovered);
             reportForgotten(catalog);
         }
         if (saves.isDue(catalog, !copies.stored().isEmpty())) {
@@ -325,7 +325,7 @@ public final class Reconciler implements AutoCloseable {
             boolean confirmed = view.confirmed();
             Catalog catalog = view.get();
             if (confirmed && joined && !retired) {
-                copies.destroyUnassigned(catalog);
+                copies.destroyUnassigned(catalog, setAside::isCovered);
             }
             save(catalog);
         });

@@ -5,6 +5,7 @@ import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.Mix;
 import dev.tidelock.sim.servers.world.World;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Plays a script on a healthy cluster of a1, b1 and c1, where nothing fails unless the script says so. */
@@ -15,9 +16,14 @@ final class Scenario {
 
     /** Under several seeds, which choose only speeds and the order of threads. */
     static void play(Consumer<Stage> script) {
+        play(mix -> mix.servers == 3, script);
+    }
+
+    /** On clusters of another size. */
+    static void play(Predicate<Mix> size, Consumer<Stage> script) {
         ClusterSimulation.prepare();
         LongStream.iterate(1, seed -> seed + 1)
-                .filter(seed -> isPlain(new World(seed, false).mix))
+                .filter(seed -> size.and(Scenario::isPlain).test(new World(seed, false).mix))
                 .limit(SEEDS)
                 .forEach(seed -> ClusterSimulation.run(seed, world -> {
                     var stage = new Stage(world);
@@ -29,6 +35,6 @@ final class Scenario {
     }
 
     private static boolean isPlain(Mix mix) {
-        return mix.servers == 3 && !mix.faulty && !mix.beginsAtEarlierLevel && !mix.bulky;
+        return !mix.faulty && !mix.beginsAtEarlierLevel && !mix.bulky;
     }
 }

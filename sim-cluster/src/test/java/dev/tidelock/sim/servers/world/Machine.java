@@ -11,6 +11,7 @@ import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.replication.storage.MachineMemory;
+import dev.tidelock.replication.storage.Seal;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.sim.machine.Folders;
@@ -235,6 +236,16 @@ public final class Machine {
         disk.heal();
         try {
             Folders.replace(disk, folder, files);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** As {@link #putBack}, but block by block, which leaves a copy's seal whole. */
+    public void rollBack(Path folder, Map<Path, byte[]> files) {
+        putBack(folder, files);
+        try {
+            Seal.write(disk, folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
