@@ -55,7 +55,7 @@ With `rebuild_large_backlog.py --late --size 1500 --rate 3000`, on four cores of
 
 ## What is left
 
-- A hollow copy never votes, though a vote for a whole copy would be safe. If the leader dies while it fills, the third copy waits for that.
+- A hollow copy never votes, though a vote for a whole copy would be safe. If the leader dies while it fills, the third copy waits for that (`ChunksTest`, expected to fail). Two of three make a leader, so no rule ends that wait without the hollow copy's vote, and it is required to have none. The vote would also do only if the third had caught up first.
 - A leader that has restarted, and committed nothing since, cannot vouch. A copy with a log then fetches the whole backlog first.
 - Items that the leader had read ahead still leave. Their chunks are on the dead copy too, unless that lagged.
 - A hollow copy that restarts goes back to its snapshot, which may list chunks that all others have deleted. A leader's log then drops those. If its own log is the longest, there is no leader, and it asks for `recover`, which loses nothing.

@@ -189,23 +189,38 @@ class ChunksTest {
         cluster.server("c").ledger().readAllChunks();
     }
 
-    @Test
-    void anEmptyCopyThatIsNeededAcknowledgesRecordsBeforeItHasItsChunks() throws Exception {
+    /** Returns the follower, once it waits for the chunks of its leader's snapshot. */
+    private String emptyAFollower() throws Exception {
         cluster.start("a", "b", "c");
         for (int record = 0; record < 40; record++) {
             cluster.commit(1, 64 << 10);
         }
+        cluster.assertAllAgree();
         eventually(() -> assertThat(ABC).allMatch(id -> cluster.status(id).logBytes() < SNAPSHOT_AFTER_BYTES / 3));
-        String leader = cluster.leader().id();
-        String rebuilt = cluster.others(leader).getFirst();
+        String rebuilt = cluster.others(cluster.leader().id()).getFirst();
         cluster.kill(rebuilt);
         disk(rebuilt).delete(cluster.folder(rebuilt));
         cluster.start(rebuilt);
-        Ledger late = cluster.server(rebuilt).ledger();
-        var _ = late.gatherings.take();
+        var _ = cluster.server(rebuilt).ledger().gatherings.take();
+        return rebuilt;
+    }
+
+    private void fill(String hollow, String source) throws Exception {
+        Ledger ledger = cluster.server(hollow).ledger();
+        Ledger.Gathering filling = ledger.gatherings.take();
+        for (HashCode hash : filling.missing()) {
+            var _ = ledger.files().put(cluster.server(source).ledger().files().read(hash));
+        }
+        filling.done().complete(true);
+    }
+
+    @Test
+    void anEmptyCopyThatIsNeededAcknowledgesRecordsBeforeItHasItsChunks() throws Exception {
+        String rebuilt = emptyAFollower();
+        String leader = cluster.leader().id();
         assertThat(cluster.server(rebuilt).group().isAwaited()).isFalse();
 
-        cluster.kill(cluster.others(leader).getLast());
+        cluster.kill(third(leader, rebuilt));
         cluster.commit(5);
         assertThat(cluster.server(rebuilt).group().isHollow()).isTrue();
         assertThat(cluster.status(leader).copies()).anyMatch(GroupStatus.Copy::standsIn);
@@ -215,14 +230,39 @@ class ChunksTest {
                         .join())
                 .hasMessageContaining("has not caught up");
 
-        Ledger.Gathering filling = late.gatherings.take();
-        for (HashCode hash : filling.missing()) {
-            var _ = late.files().put(cluster.server(leader).ledger().files().read(hash));
-        }
-        filling.done().complete(true);
+        fill(rebuilt, leader);
         eventually(
                 () -> assertThat(cluster.server(rebuilt).group().hasCaughtUp()).isTrue());
-        late.readAllChunks();
+        cluster.server(rebuilt).ledger().readAllChunks();
+    }
+
+    /** Expected to fail, as the known issues say: a hollow copy has no vote, so the shard waits for its chunks. */
+    @Test
+    void aWholeCopyTakesOverBesideAHollowOne() throws Exception {
+        String rebuilt = emptyAFollower();
+        String leader = cluster.leader().id();
+        String whole = third(leader, rebuilt);
+        cluster.kill(whole);
+        eventually(() -> assertThat(cluster.server(rebuilt).group().isHollow()).isTrue());
+        cluster.start(whole);
+        eventually(() -> assertThat(cluster.server(whole).group().hasCaughtUp()).isTrue());
+        String failed = cluster.leader().id();
+        String survivor = third(failed, rebuilt);
+
+        cluster.kill(failed);
+
+        Thread.sleep(Duration.ofSeconds(1));
+        assertThatThrownBy(() -> assertThat(cluster.status(survivor).role()).isEqualTo(GroupStatus.Role.LEADER))
+                .isInstanceOf(AssertionError.class);
+        fill(rebuilt, survivor);
+        cluster.commit(1);
+    }
+
+    private String third(String one, String other) {
+        return cluster.others(one).stream()
+                .filter(id -> !id.equals(other))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param connectors those that the shard is known to have had
  * @param disputesAfter if not 0, the copy proves a rollback that came after this version of the catalog
  */
-public record SetAsideCopy(String id, String server, int shard, String folder, List<String> connectors, long disputesAfter) {
+public record SetAsideCopy(
+        String id, String server, int shard, String folder, List<String> connectors, long disputesAfter) {
     public static @Nullable SetAsideCopy in(Catalog catalog, String id) {
         return catalog.facts().get(Fact.SET_ASIDE, id);
     }
@@ -57,7 +58,9 @@ public record SetAsideCopy(String id, String server, int shard, String folder, L
         edit.set(
                 Fact.SET_ASIDE,
                 id,
-                known == null ? this : new SetAsideCopy(id, server, shard, folder, known.connectors, known.disputesAfter));
+                known == null
+                        ? this
+                        : new SetAsideCopy(id, server, shard, folder, known.connectors, known.disputesAfter));
         if (known == null && harmless) {
             edit.set(Fact.DISMISSED, id, true);
         }

@@ -32,7 +32,8 @@ final class Words {
                 "to " + of(m.answer().position()) + ", in term " + m.answer().term();
             case Message.Absent m -> "absent: " + m.reason();
             case Message.Committed m -> "committed through " + of(m.snapshot());
-            case Message.Objection m -> "objection: committed through " + of(m.history().committed());
+            case Message.Objection m ->
+                "objection: committed through " + of(m.history().committed());
             case Message.Pair _ -> "we are alone";
             case Message.Promising m -> m.toString();
             case Message.Transfer m -> m.toString();

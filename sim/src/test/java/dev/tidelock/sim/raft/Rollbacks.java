@@ -116,7 +116,8 @@ final class Rollbacks {
 
     /** Starts all others, and lets this one join them at any time. Returns whether any had passed its gate without it. */
     private boolean startWithout(Server good) {
-        List<Server> others = members.stream().filter(server -> !server.equals(good)).toList();
+        List<Server> others =
+                members.stream().filter(server -> !server.equals(good)).toList();
         boolean cutOff = good.isUp() && world.chance(0.7);
         if (cutOff) {
             world.network.split(List.of(good), Long.MAX_VALUE);
@@ -181,7 +182,8 @@ final class Rollbacks {
         boolean keepsAll = group.referee.includes(group.referee.latest(), before);
         NO_NEEDLESS_STOP.require(stop.isEmpty() || expected != Expectation.GOES_ON, "%s", group);
         NO_SILENT_LOSS.require(!serves || expected != Expectation.STOPS, "it goes on from copied folders: %s", group);
-        boolean hasStoppedLate = !keepsAll && expected == Expectation.STOPS_LATE_OR_KEEPS_ALL && stop.isPresent() && !serves;
+        boolean hasStoppedLate =
+                !keepsAll && expected == Expectation.STOPS_LATE_OR_KEEPS_ALL && stop.isPresent() && !serves;
         NO_SILENT_LOSS.require(
                 keepsAll || hasStoppedLate || expected == Expectation.ANYTHING,
                 "it goes on without %s: %s",

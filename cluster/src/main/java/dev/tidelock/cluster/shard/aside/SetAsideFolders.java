@@ -45,7 +45,11 @@ public final class SetAsideFolders {
      * @param harmless whether it is known that no connector was on it
      * @param claim null unless its shard may have started without it
      */
-    record Found(SetAsideCopy copy, @Nullable History log, boolean harmless, @Nullable Claim claim) {}
+    record Found(
+            SetAsideCopy copy,
+            @Nullable History log,
+            boolean harmless,
+            @Nullable Claim claim) {}
 
     /** A shard that lacks what the log knows to be committed was rolled back after that version of the catalog. */
     record Claim(History log, long version) {}
@@ -122,7 +126,9 @@ public final class SetAsideFolders {
     /** Three copies never start without the third, and a catalog that was rolled back is stopped by the servers' views. */
     private @Nullable Claim claim(int shard, History log, Catalog catalog) {
         Catalog member = memberIn.get(shard);
-        return member != null && shard != Shard.CATALOG && Members.of(member.copies(shard)).isWide()
+        return member != null
+                        && shard != Shard.CATALOG
+                        && Members.of(member.copies(shard)).isWide()
                 ? new Claim(log, catalog.history().lastSharedWith(member))
                 : null;
     }
@@ -159,7 +165,8 @@ public final class SetAsideFolders {
                 || Math.max(history.recoveredAt(shard), history.recoveredAt(Shard.CATALOG)) > assigned;
     }
 
-    private Found found(Path path, int shard, String contents, @Nullable History log, @Nullable Claim claim, Catalog catalog) {
+    private Found found(
+            Path path, int shard, String contents, @Nullable History log, @Nullable Claim claim, Catalog catalog) {
         String id = Hashing.sha256()
                 .hashString(self + " " + shard + " " + contents, UTF_8)
                 .toString()
@@ -173,7 +180,8 @@ public final class SetAsideFolders {
                 .sorted()
                 .toList();
         boolean harmless = names.isEmpty() && shard != Shard.CATALOG && connectorsAtStart.containsKey(shard);
-        return new Found(new SetAsideCopy(id, self, shard, path.toAbsolutePath().toString(), names, 0), log, harmless, claim);
+        return new Found(
+                new SetAsideCopy(id, self, shard, path.toAbsolutePath().toString(), names, 0), log, harmless, claim);
     }
 
     private static Stream<String> connectors(Catalog catalog, int shard) {

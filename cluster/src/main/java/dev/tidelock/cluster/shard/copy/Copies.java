@@ -331,9 +331,10 @@ public final class Copies implements ChunkHolders {
             long assigned = assignedAt.getOrDefault(shard, 0L);
             History history = catalog.history();
             // A copy that `recover` gave up may have records that no other has.
-            ReplacedCopy.Fate fate = assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)
-                    ? new ReplacedCopy(self, folder, shard, copy).fate(catalog, comparison)
-                    : ReplacedCopy.Fate.KEEP;
+            ReplacedCopy.Fate fate =
+                    assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)
+                            ? new ReplacedCopy(self, folder, shard, copy).fate(catalog, comparison)
+                            : ReplacedCopy.Fate.KEEP;
             switch (fate) {
                 case DELETE -> destroy(shard, catalog);
                 case KEEP -> {
