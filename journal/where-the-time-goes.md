@@ -139,7 +139,7 @@ This takes 160 two-core machines under `keyed` at 2,000,000.
 | All 84 | 120 | 1,991,000 | 48 | 16,908 | 0.46, 0.55, 0.27, 0.70 | 3,720 | 0.86 |
 | The 57 that had lost least | 150, half with the balancer off | 2,000,000 | 44 | 2,425 | 0.43, 0.56, 0.29, 0.69 | 3,900 | 0.56 |
 
-The last were last because of slower machines. In the first run, the four load machines with the longest waits were among the eight that lost 1.8 cores or more throughout.
+The last were last because of slower machines. In the first run, three of the four load machines with the longest waits were among the eight that lost most, about two cores throughout.
 In the second, a load machine's p99 for a second followed what its host took from it:
 
 | Cores lost by the load machine | Seconds | Their median p99 | Share with a p99 over 250 |
