@@ -56,6 +56,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Busy handlers lost their leases](busy-handlers-lose-leases.md) | fixed | clients |
 | [A call got another call's reply](call-gets-another-reply.md) | fixed | clients |
 | [A Java opening that was called off erased the next attempt](called-off-opening-erases-retry.md) | fixed | clients |
+| [A caller never got the reply that a service had put](caller-misses-reply-in-other-partition.md) | fixed | clients |
 | [`cancel` missed puts that waited for room](cancel-misses-queued-puts.md) | fixed | clients |
 | [A `cancel` waited behind its stream's unread puts](cancel-waits-behind-puts.md) | fixed | clients |
 | [Cancelled puts happened seconds later](cancelled-puts-fire-late.md) | fixed | clients |
@@ -67,6 +68,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A closing writer ends the sessions that share its name](closing-writer-ends-sharing-successor.md) | fixed | clients |
 | [Collected bytes become json](collected-bytes-become-json.md) | fixed | clients |
 | [A dead worker's saved takes used up a job's tries](dead-workers-saved-takes-use-up-tries.md) | fixed | clients |
+| [A `take` threw where a subscriber's filter had failed](failed-filter-throws-in-partitions.md) | fixed | clients |
 | [A throwaway writer that a rejection had ended kept its name](failed-throwaway-keeps-name.md) | fixed | clients |
 | [An opening that had timed out went on while its fallback ran](fallback-delays-calling-off.md) | fixed | clients |
 | [A silent worker on another shard uses up tries](far-silent-worker-uses-up-tries.md) | fixed | clients |

@@ -56,6 +56,7 @@ class Stock {
     if (!refusal) this.#refill();
     const word = session.takers.claim();
     if (word instanceof TidelockError) throw word;
+    if (word?.outcome === "refused") throw new TidelockError("BAD_REQUEST", word.reason);
     if (word !== undefined) return { done: false, value: word };
     if (refusal) {
       session.takers.refusal = undefined;

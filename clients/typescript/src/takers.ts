@@ -1,7 +1,7 @@
 import type { Listener } from "./answers.js";
 import { TidelockError } from "./errors.js";
 import { Queue } from "./queue.js";
-import type { Taken, Unknown } from "./values.js";
+import type { Refused, Taken, Unknown } from "./values.js";
 import { CANCELLED, type Call, GRACE_MS, Operation, type Window, type Word } from "./window.js";
 
 /**
@@ -20,8 +20,8 @@ export class Takers implements Listener {
   /** Hears the last word of each take, before any caller. */
   onWord: ((seq: number, word: Word) => void) | undefined;
   readonly #window: Window;
-  /** What came while nobody waited, in order of seq. */
-  readonly #unclaimed = new Queue<Taken | TidelockError>();
+  /** What came while nobody waited, in order of seq. A refusal there takes the place of an item. */
+  readonly #unclaimed = new Queue<Taken | Refused | TidelockError>();
   readonly #waiting = new Set<Call>();
   /** Those of the waiting that have no take of their own. */
   readonly #relying = new Set<Call>();
@@ -37,7 +37,7 @@ export class Takers implements Listener {
     return this.#unclaimed.length + this.#takes - this.#waiting.size;
   }
 
-  claim(): Taken | TidelockError | undefined {
+  claim(): Taken | Refused | TidelockError | undefined {
     return this.#unclaimed.shift();
   }
 
@@ -129,7 +129,7 @@ export class Takers implements Listener {
       this.refusal = undefined;
       this.#handOver(word as Taken | TidelockError);
     } else if (passedAnItem && !(starter && this.#waiting.has(starter))) {
-      this.#handOver(new TidelockError("BAD_REQUEST", word.reason));
+      this.#handOver(word);
     } else if (!failed && !passedAnItem && seq < this.ownFrom) {
       this.skipping = true;
     } else if (!failed && word.outcome === "refused" && starter === undefined) {
@@ -140,7 +140,7 @@ export class Takers implements Listener {
     if (starter !== undefined && this.#waiting.has(starter)) this.#relying.add(starter);
   }
 
-  #handOver(word: Taken | TidelockError): void {
+  #handOver(word: Taken | Refused | TidelockError): void {
     const [longest] = this.#waiting;
     if (longest === undefined) {
       this.#unclaimed.push(word);

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from tidelock._errors import Code, TidelockError
 from tidelock._session import Session
 from tidelock._threads import LOCK
-from tidelock._values import Completed
+from tidelock._values import Completed, Refused
 from tidelock._window import Call, Promise
 
 _MIN_STOCK = 64
@@ -45,6 +45,8 @@ class Subscription:
                 self._waiters = [waiter for waiter in self._waiters if not waiter.done()] + [new_promise()]
                 return self._waiters[-1]
             word = session.takers.unclaimed.popitem(last=False)[1]
+        if isinstance(word, Refused):
+            raise TidelockError(Code.BAD_REQUEST, word.reason)
         if isinstance(word, TidelockError):
             raise word
         return word

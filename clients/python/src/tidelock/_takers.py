@@ -7,7 +7,7 @@ waiting, and the next caller starts none. Any other word goes only to the caller
 from collections import OrderedDict
 from collections.abc import Callable
 
-from tidelock._errors import Code, TidelockError
+from tidelock._errors import TidelockError
 from tidelock._values import Completed, Outcome, Refused, Unknown
 from tidelock._window import CANCELLED, GRACE_SECONDS, NEVER, Call, News, Operation, Window, Word
 
@@ -17,8 +17,8 @@ _PASSED_AN_ITEM = "the filter failed at offset "
 
 class Takers:
     def __init__(self, window: Window, news: News) -> None:
-        # What came while nobody waited, in order of seq.
-        self.unclaimed: OrderedDict[int, Completed | TidelockError] = OrderedDict()
+        # What came while nobody waited, in order of seq. A refusal there takes the place of an item.
+        self.unclaimed: OrderedDict[int, Completed | Refused | TidelockError] = OrderedDict()
         # Why a take ahead was refused, other than for a cancel, unless an item has come since.
         self.refusal: str | None = None
         # A take below this is an earlier session's, whose refusal says nothing to this one's callers.
@@ -124,7 +124,7 @@ class Takers:
             self.refusal = None
             self._hand_over(seq, word)
         elif isinstance(word, Refused) and starter not in self._waiting and word.reason.startswith(_PASSED_AN_ITEM):
-            self._hand_over(seq, TidelockError(Code.BAD_REQUEST, word.reason))
+            self._hand_over(seq, word)
         elif isinstance(word, Refused) and seq < self.own_from and not word.reason.startswith(_PASSED_AN_ITEM):
             self.skipping = True
         elif isinstance(word, Refused) and starter is None and word.reason not in ("timeout", CANCELLED.reason):
@@ -134,7 +134,7 @@ class Takers:
         if starter is not None and starter in self._waiting:
             self._relying[starter] = None
 
-    def _hand_over(self, seq: int, word: Completed | TidelockError) -> None:
+    def _hand_over(self, seq: int, word: Completed | Refused | TidelockError) -> None:
         if self._waiting:
             self._tell(next(iter(self._waiting)), word)
         else:

@@ -3,6 +3,7 @@ package dev.tidelock.compiler;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
@@ -68,9 +69,32 @@ public final class Separability {
         findKeyPorts();
     }
 
+    /** Without a key, a caller listens only in its name's partition, and a service's put goes to that of the service's name. */
+    private Stream<String> strayReplies() {
+        if (key != null
+                || connector.channels().stream().noneMatch(channel -> channel.primitive() instanceof Primitive.Stamp)) {
+            return Stream.empty();
+        }
+        ListMultimap<Integer, Integer> back = ArrayListMultimap.create();
+        connector.channels().stream()
+                .filter(channel -> !(channel.primitive() instanceof Primitive.Stamp
+                        || channel.primitive() instanceof Primitive.Jobs))
+                .forEach(channel -> channel.outputs().forEach(node -> back.putAll(node, channel.inputs())));
+        BitSet toMailboxes = reached(
+                back,
+                connector.channels().stream()
+                        .filter(channel -> channel.primitive() instanceof Primitive.Mailbox)
+                        .map(channel -> channel.inputs().getFirst()));
+        return ports(Operation.PUT)
+                .filter(port -> toMailboxes.get(port.node()))
+                .map(port -> "replies that are put at " + port.name()
+                        + " could miss their caller's partition, since without --key the service's name picks theirs");
+    }
+
     /** In words, the parts that would mean something else in partitions. */
     public List<String> objections() {
-        return Stream.concat(
+        return Streams.concat(
+                        strayReplies(),
                         connector.channels().stream()
                                 .flatMap(channel ->
                                         objection(channel).map(text -> text + " (" + channel.origin() + ")").stream()),

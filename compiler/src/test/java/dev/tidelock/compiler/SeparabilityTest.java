@@ -91,6 +91,21 @@ class SeparabilityTest {
                 .isEqualTo(byItem ? Map.of("cancel", Routing.By.ITEM) : Map.of());
     }
 
+    @Test
+    void aServiceThatPutsItsOwnRepliesNeedsAKey() {
+        String mailbox = " mailbox<\"value.client\", \"1h\", 9>(answer, reply, unclaimed) }";
+        String direct =
+                "t(ask, request, answer, reply, unclaimed) { stamp(ask, asked) fifo<9>(asked, request)" + mailbox;
+        String byTicket = "t(ask, work, result, reply, unclaimed) { stamp(ask, asked)"
+                + " jobs<\"\", \"1s\", 2, 9>(asked, work, result, answer, answer)" + mailbox;
+
+        assertThat(of(direct, null).objections()).singleElement().asString().contains("put at answer");
+        assertThat(of(direct, "id").objections()).isEmpty();
+        assertThat(of(byTicket, null).objections()).isEmpty();
+        assertThat(of("t(answer, reply, unclaimed) {" + mailbox, null).objections())
+                .isEmpty();
+    }
+
     private static Separability of(String text, @Nullable String key) {
         return new Separability(Plans.compile(text), key);
     }

@@ -103,7 +103,10 @@ public final class Moves {
         if (all == null) {
             return answerForOne(request, attempt);
         }
-        List<Move.Reply> replies = all.orRefuse("the other partitions of " + name + " have been moved");
+        List<Move.Reply> replies = all.orRefuse(
+                all.answers().stream().anyMatch(Move.Reply::moved)
+                        ? "the other partitions of " + name + " have been moved"
+                        : "");
         Move.Reply first = replies.getFirst();
         return new Move.Reply(
                 name,
