@@ -29,7 +29,7 @@ On that kind of disk (ext4 with `discard`, virtual), four threads wrote and sync
 | Files | Rule | Why stale bytes are never read |
 |---|---|---|
 | Snapshots | The one before the latest becomes the next draft, unless somebody has it open. | It loses its name durably first, and the draft is cut to its length before it counts. |
-| Chunks | A swept file becomes a draft. A put takes the largest that it would fill. | The folder is synced first. Files that an earlier run wrote, that another copy shares, or that are being read without their hash, are deleted as before. |
+| Chunks | A swept file becomes a draft. A put takes the largest that it would fill. | The folder is synced first. Files that an earlier run wrote, that another copy shares or could have linked while they were put again, or that are being read without their hash, are deleted as before. |
 | Segments | They were reused already. Only those that have gone unneeded for 10 s are deleted, an eighth at a time. | Salts, as [before](log-store.md). |
 
 Spare chunks hold no more than was put in the last 20 to 30 s, so a drained backlog's space returns as it did. All spares go as soon as space is short. They have the names of drafts, which every release deletes at its start.

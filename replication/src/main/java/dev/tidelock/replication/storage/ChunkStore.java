@@ -384,9 +384,15 @@ public final class ChunkStore implements Closeable {
     private void publish(Path file, HashCode hash, int reusableBytes) throws IOException {
         synchronized (naming) {
             requireOpen();
+            // Another store may link to a name that is in use at any moment, and so get either file.
+            boolean mayBeShared = isInUse(hash);
             disk.rename(file, path(hash));
-            add(hash, reusableBytes);
+            add(hash, mayBeShared ? 0 : reusableBytes);
         }
+    }
+
+    private synchronized boolean isInUse(HashCode hash) {
+        return stored.containsKey(hash) || beingRead.contains(hash);
     }
 
     private Set<HashCode> namesIn(Path folder) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.tidelock.replication.Chunks;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,6 +192,28 @@ class ChunkStoreTest {
         var _ = sweeper.put(new byte[CONTENT.length]);
 
         assertThat((sourceSweeps ? target : source).read(hash)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void norOverOneThatIsSharedJustAsItIsPutAgain(@TempDir Path folder) throws IOException {
+        var afterRename = new AtomicReference<Callable<?>>(() -> false);
+        Disk watched = Reflection.newProxy(Disk.class, (_, method, arguments) -> {
+            Object result = method.invoke(Disk.LOCAL, arguments);
+            if (method.getName().equals("rename")) {
+                var _ = afterRename.getAndSet(() -> false).call();
+            }
+            return result;
+        });
+        ChunkStore source = new ChunkStore(watched, folder.resolve("source"));
+        ChunkStore target = new ChunkStore(Disk.LOCAL, folder.resolve("target"));
+        HashCode hash = source.put(CONTENT);
+        afterRename.set(() -> target.link(hash, source));
+        var _ = source.put(CONTENT);
+        source.sweep(Set.of(), source.mark(), true);
+        var _ = source.put(new byte[CONTENT.length]);
+
+        assertThat(target.readUnchecked(hash, List.of(new Chunks.Range(0, CONTENT.length))))
+                .containsExactly(CONTENT);
     }
 
     private static Path pathOf(HashCode hash) {
