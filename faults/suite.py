@@ -32,7 +32,7 @@ OTHERWISE = {"open": "gave no verdict", "fixed": "FAILED"}
 class Case(NamedTuple):
     state: str
     script: str
-    arguments: list[str]
+    arguments: tuple[str, ...]
 
     def __str__(self) -> str:
         return " ".join([self.script, *self.arguments])
@@ -43,7 +43,7 @@ def read_rows(name: str) -> list[list[str]]:
 
 
 def read_cases() -> list[Case]:
-    cases = [Case(row[0], row[1], row[2:]) for row in read_rows("cases.txt")]
+    cases = [Case(row[0], row[1], tuple(row[2:])) for row in read_rows("cases.txt")]
     if twins := [path.stem for path in SCRIPTS if path != PATHS[path.stem]]:
         sys.exit(f"error: two folders have a script named {', '.join(twins)}")
     if strays := PATHS.keys() ^ {case.script for case in cases}:
@@ -52,7 +52,7 @@ def read_cases() -> list[Case]:
 
 
 def read_guards(cases: list[Case]) -> list[Case]:
-    guards = [Case("fixed", row[0], row[1:]) for row in read_rows("guards.txt")]
+    guards = [Case("fixed", row[0], tuple(row[1:])) for row in read_rows("guards.txt")]
     if strays := [str(guard) for guard in guards if guard not in cases]:
         sys.exit(f"error: guards.txt names what is no fixed case: {', '.join(strays)}")
     return guards
@@ -63,7 +63,7 @@ def exit_code(case: Case, cores: list[int], log: Path) -> int | None:
     command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, str(PATHS[case.script])]
     with log.open("w") as output:
         child = subprocess.Popen(
-            command + case.arguments,
+            [*command, *case.arguments],
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=subprocess.STDOUT,
