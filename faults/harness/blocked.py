@@ -6,7 +6,7 @@ import shlex
 
 from harness.cluster import Cluster, say, until
 
-ADVICE = re.compile(r" has (.*) first; .*`tidelock (dead add .*)`")
+ADVICE = re.compile(r" offers (.*) to that step; .*`tidelock (dead add .*)`")
 
 
 def set_aside(c: Cluster, port: str, bad: object) -> bool:

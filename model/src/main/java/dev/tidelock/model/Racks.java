@@ -41,32 +41,25 @@ public final class Racks {
      * By channel, the place of a rack in the order of choosing, from 1, and otherwise 0. Bags come first, and then pools, each as they were
      * declared. A pool whose item can ask another comes before that one.
      *
-     * @throws IllegalArgumentException if a pool's item can come to ask that pool in the same step
+     * @throws IllegalArgumentException if a pool's item can come to that pool's {@code ask} or {@code add} in the same step
      */
     public static int[] turns(Connector connector) {
         Racks racks = new Racks(connector);
         if (connector.channels().stream().anyMatch(channel -> isRack(channel.primitive()))) {
             racks.index();
             racks.poolsByOutput.values().stream().sorted().forEach(racks::numberAfterItsAskers);
+            racks.poolsByOutput.values().stream().sorted().forEach(racks::requireNoReturn);
         }
         return racks.turns;
     }
 
-    /** One for each pool whose item can come back to it in the step that gives it. */
-    public static List<String> warnings(Connector connector) {
-        Racks racks = new Racks(connector);
-        if (connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Pool)) {
-            racks.index();
+    /** It would still be held then, and so count as a duplicate of itself. */
+    private void requireNoReturn(int pool) {
+        Channel channel = channels.get(pool);
+        if (feeders(channel.inputs().get(Primitive.Pool.ADD)).anyMatch(feeder -> feeder == pool)) {
+            throw new IllegalArgumentException(channel.origin()
+                    + ": what a pool gives cannot lead to its own add without a buffer between them, such as a fifo");
         }
-        return racks.poolsByOutput.values().stream()
-                .sorted()
-                .filter(pool -> racks.feeders(racks.channels.get(pool).inputs().get(Primitive.Pool.ADD))
-                        .anyMatch(pool::equals))
-                .map(
-                        pool -> racks.channels.get(pool).origin()
-                                + ": what this pool gives can reach its add in the same step, while it still holds that id; put a fifo between them")
-                .distinct()
-                .toList();
     }
 
     /** It also numbers the bags. */

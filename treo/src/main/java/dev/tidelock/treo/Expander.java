@@ -2,10 +2,8 @@ package dev.tidelock.treo;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import dev.tidelock.model.Connector;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.NearNames;
-import dev.tidelock.model.Racks;
 import dev.tidelock.treo.syntax.TreoParser.ConditionalContext;
 import dev.tidelock.treo.syntax.TreoParser.GroupContext;
 import dev.tidelock.treo.syntax.TreoParser.InlineContext;
@@ -25,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Unfolds the main component into channels. */
@@ -46,11 +43,7 @@ final class Expander {
         } catch (Fault fault) {
             throw Loader.inLibrary(main.component.syntax().getStart()) ? fault.usedAt(main.use) : fault;
         }
-        Connector connector = net.finish(main.boundary);
-        return new Treo.Compiled(
-                connector,
-                Stream.concat(marks.warnings().stream(), Racks.warnings(connector).stream())
-                        .toList());
+        return new Treo.Compiled(net.finish(main.boundary), marks.warnings());
     }
 
     private void bindMain(Instance main, Map<String, String> params) {

@@ -145,7 +145,7 @@ final class DeadCommand {
                 "  tidelock dead retry orders --all"
             },
             description =
-                    "A letter stays if that buffer is full or gone, or if a change would not have carried it there.")
+                    "A letter stays if that buffer is full, gone or a pool, or if a change would not have carried it there.")
     void retry(@Mixin Choice choice, @Mixin ClusterOption cluster, @Mixin Output output) {
         release("dead-retry", "Retried", choice, cluster, output);
     }
@@ -179,7 +179,9 @@ final class DeadCommand {
         if (stayed > 0) {
             throw Failure.refused(
                     Output.count(stayed, "letter")
-                            + " stayed: a letter cannot go back if its buffer is full or gone, or if a change would not have carried it there. A pool takes none back");
+                            + " stayed: a letter cannot go back if its buffer is full, gone or a pool, or if a change would not have"
+                            + " carried it there. To return a pool's resource, take it from " + choice.connector
+                            + "/dead-letter and put it at the pool's add");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));

@@ -82,12 +82,12 @@ final class Holders {
         return new Dead.Added(found.holder(), request.item());
     }
 
-    /** For {@code why}: what it holds first, and the command that sets that very item aside. Empty if that cannot be seen. */
+    /** For {@code why}: the item that it offers a failing step, which in a bag or a pool may be any, and the command that sets that very item aside. Empty if that cannot be seen. */
     Optional<String> advice(String holder) {
         try {
             FirstItemOrders.Answer first = order(holder, null, LOOK_PATIENCE).answer();
             Queries.Item item = first.item();
-            return Optional.of("%s has %s first; if that is the bad one, `%s --item %s` sets it aside"
+            return Optional.of("%s offers %s to that step; if that is the bad one, `%s --item %s` sets it aside"
                             .formatted(
                                     holder,
                                     item == null

@@ -281,6 +281,23 @@ final class RackTest {
     }
 
     @Test
+    void whatAPoolGivesComesBackOnlyThroughABuffer() {
+        String source = "(in, ask, out) { sync(in, add) sync(got, out) %s(got, add)"
+                + " pool<\"value\", \"true\", 9>(add, never, ask, got) }";
+        assertThatThrownBy(() -> new Lockstep(source.formatted("sync"), ""))
+                .hasMessageContaining("cannot lead to its own add");
+
+        Lockstep cluster = new Lockstep(source.formatted("fifo1"), "");
+        Service reader = cluster.open("out");
+        reader.takeAll(2);
+        cluster.open("in").put(Service.item(7));
+        cluster.open("ask").putAll(List.of(Service.item(1), Service.item(2)));
+        cluster.run(50);
+
+        assertThat(reader.taken).containsExactly(Service.item(7), Service.item(7));
+    }
+
+    @Test
     void promisesHoldUnderFaults() {
         Seeds seeds = Seeds.run(Simulation::runRacks, 1, 240);
 

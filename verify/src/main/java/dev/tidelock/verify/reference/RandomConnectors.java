@@ -125,7 +125,7 @@ public final class RandomConnectors {
                     return connector;
                 }
             } catch (IllegalArgumentException _) {
-                // One of its pools asks itself.
+                // One of its pools asks or feeds itself.
             }
         }
     }
