@@ -57,6 +57,9 @@ public abstract class LiveEnd {
     /** In a mesh, the oldest bids that count for it, oldest first. */
     public List<Messages.Claim> claims = List.of();
 
+    /** When this leader heard of the oldest of those that is another fragment's. */
+    public long rivalHeardNanos;
+
     /** When this leader last put it in a step. A lossy sink that always accepts has waited since then. */
     public long servedTicket;
 

@@ -126,7 +126,7 @@ final class Arbiter {
         if (claims.equals(end.claims)) {
             return;
         }
-        end.claims = claims;
+        Bidder.noteClaims(end, claims);
         int holder = claims.isEmpty() ? end.holder : claims.getFirst().getShard();
         if (holder == end.holder) {
             end.changed();

@@ -230,8 +230,7 @@ final class Attempts {
 
     /** Notes what the step is to ask for. Returns false if it is outranked, and those ends are then out of the search. */
     private boolean bid(Bidder own, Step step, long since, boolean held) {
-        int[] lost =
-                ends(step).filter(end -> own.mustYield(view.end(end), since)).toArray();
+        int[] lost = own.outranked(view, step, since).toArray();
         if (lost.length == 0 && held) {
             own.noteStep(view, step, since);
             return true;

@@ -9,6 +9,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.proto.Messages.Claim;
 import dev.tidelock.engine.turn.Counter;
@@ -20,9 +21,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +108,20 @@ final class Bidder {
                 : OptionalLong.of(sinkSince < passedTicket ? Math.min(since, sinkSince) : since);
     }
 
-    /** Whether a step whose request has waited since that ticket must leave the end to another fragment. */
-    boolean mustYield(LiveEnd end, long sinceTicket) {
-        Claim rival = olderRival(end, sinceTicket);
-        return rival != null && !goesAlong(end, sinceTicket, rival);
+    /** The ends that a step whose request has waited since that ticket must leave to other fragments. */
+    IntStream outranked(View view, Step step, long sinceTicket) {
+        long cameNanos = IntStream.range(0, step.uses())
+                .filter(use -> view.end(step.end(use)).piece.isOwn())
+                .mapToObj(use -> view.finder.lane(step.end(use), step.choice(use)))
+                .mapToLong(lane -> lane instanceof ClientLane client && client.end.kind().source()
+                        ? client.nextPutCameNanos()
+                        : Long.MIN_VALUE)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return IntStream.range(0, step.size()).map(step::involved).filter(index -> {
+            Claim rival = olderRival(view.end(index), sinceTicket);
+            return rival != null && !goesAlong(view.end(index), sinceTicket, cameNanos, rival);
+        });
     }
 
     /**
@@ -126,29 +139,45 @@ final class Bidder {
         return end.claims.stream().allMatch(claim -> claim.getShard() == region.own.shard());
     }
 
+    static void noteClaims(LiveEnd end, List<Claim> claims) {
+        Claim before = rival(end);
+        end.claims = claims;
+        if (!Objects.equals(before, rival(end))) {
+            end.rivalHeardNanos = end.region.context.nowNanos;
+        }
+    }
+
     /** Another fragment's claim, if it is older than that ticket. */
     static @Nullable Claim olderRival(LiveEnd end, long sinceTicket) {
-        int shard = end.region.own.shard();
-        for (Claim rival : end.claims) {
-            if (rival.getShard() != shard) {
-                Claim own = Claim.newBuilder()
-                        .setShard(shard)
-                        .setSinceNanos(end.region.part.clock.stamp(sinceTicket))
-                        .build();
-                return Arbiter.OLDEST_FIRST.compare(rival, own) < 0 ? rival : null;
+        Claim rival = rival(end);
+        if (rival == null) {
+            return null;
+        }
+        Claim own = Claim.newBuilder()
+                .setShard(end.region.own.shard())
+                .setSinceNanos(end.region.part.clock.stamp(sinceTicket))
+                .build();
+        return Arbiter.OLDEST_FIRST.compare(rival, own) < 0 ? rival : null;
+    }
+
+    private static @Nullable Claim rival(LiveEnd end) {
+        for (Claim claim : end.claims) {
+            if (claim.getShard() != end.region.own.shard()) {
+                return claim;
             }
         }
         return null;
     }
 
     /**
-     * Taking turns for single steps would allow one in each round trip. So younger steps go along with an older one, which does not delay
-     * the rival, if they leave it something. They do not pass one that has had to wait for the end to get anything, unless they came with it.
+     * Taking turns for single steps would allow one in each round trip. So a step goes along with an older one if its put came before the
+     * rival's claim was heard here, and if it leaves the rival something. It does not pass one that has had to wait for the end to get
+     * anything, unless it came with it.
      */
-    private boolean goesAlong(LiveEnd end, long sinceTicket, Claim rival) {
+    private boolean goesAlong(LiveEnd end, long sinceTicket, long cameNanos, Claim rival) {
         Lane first = end.first();
         Long served = servedNanos.get(end);
-        if (served == null || served != region.context.nowNanos) {
+        if (served == null || served != region.context.nowNanos || cameNanos >= end.rivalHeardNanos) {
             return false;
         }
         if (end.definition.lossy() || !end.hasSupply()) {

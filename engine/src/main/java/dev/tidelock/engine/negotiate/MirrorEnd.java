@@ -69,7 +69,7 @@ final class MirrorEnd extends LiveEnd {
         certain = offer.getCertain();
         awaitsWord = offer.getAwaitsWord();
         settling = offer.getSettling();
-        claims = offer.getClaimsList();
+        Bidder.noteClaims(this, offer.getClaimsList());
         ownerIsLost = offer.getOwnerIsLost();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();

@@ -327,6 +327,10 @@ public final class ClientLane extends Lane {
         }
     }
 
+    public long nextPutCameNanos() {
+        return waiting.own(cursor).cameNanos;
+    }
+
     public long firstForBallot() {
         return Math.max(cursor, castLimit);
     }

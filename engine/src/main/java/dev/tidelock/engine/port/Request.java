@@ -35,6 +35,9 @@ final class Request {
     @Nullable
     Value stamped;
 
+    /** When this leader got the put. */
+    long cameNanos;
+
     /** Its timeout has passed, or it is cancelled. */
     boolean expired;
 
@@ -71,9 +74,10 @@ final class Request {
         this.fingerprint = fingerprint;
     }
 
-    static Request put(long seq, Value value, PortSession session) {
+    static Request put(long seq, Value value, PortSession session, long nowNanos) {
         Request request = new Request(seq, value.fingerprint());
         request.value = value;
+        request.cameNanos = nowNanos;
         request.sessions = session.alone;
         return request;
     }

@@ -104,6 +104,7 @@ public final class Waiting {
             request.add(session);
             if (request.value == null && value != null) {
                 request.value = value;
+                request.cameNanos = part.context.nowNanos;
                 weigh(value, 1);
             }
         }
@@ -143,7 +144,7 @@ public final class Waiting {
         } else {
             long bytes = 0;
             for (Value value : values) {
-                requests.add(Request.put(requests.end(), value, session));
+                requests.add(Request.put(requests.end(), value, session, part.context.nowNanos));
                 bytes += value.size();
             }
             port.countWaiting(bytes);

@@ -2,9 +2,15 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Neighbourhood;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,20 +24,55 @@ final class MeshTrips {
     private final World world;
     private final Map<Integer, Fragment> fragments = new TreeMap<>();
 
+    /** By end, its shard. */
+    private final List<Integer> homes = new ArrayList<>();
+
+    private final List<End> ends = new ArrayList<>();
+
+    /** By end, those of all the steps that it may be in, whatever the items. */
+    private final List<Set<Integer>> partners = new ArrayList<>();
+
     MeshTrips(World world, List<Fragment> group) {
         this.world = world;
-        group.forEach(fragment -> fragments.put(fragment.shard(), fragment));
+        for (Fragment fragment : group) {
+            fragments.put(fragment.shard(), fragment);
+            ends.addAll(fragment.ends());
+            homes.addAll(Collections.nCopies(fragment.ends().size(), fragment.shard()));
+        }
+        Prospects prospects = new Prospects(group).given(Ends.IDLE, _ -> true, Patience.ENDLESS);
+        for (int end = 0; end < ends.size(); end++) {
+            Set<Integer> found = new HashSet<>(Set.of(end));
+            var _ = prospects.candidate(end, step -> {
+                found.addAll(step.ends());
+                return false;
+            });
+            partners.add(found);
+        }
     }
 
-    /** For the requests at that fragment. */
-    RoundTrips.Allowed at(int shard) {
-        List<Integer> rivals = around(shard)
+    /** For the requests at that end. Where only one or two fragments can decide for its steps' ends, a mesh gets no more than a tree. */
+    RoundTrips.Allowed at(int end) {
+        int shard = homes.get(end);
+        List<Integer> near = around(shard)
                 .flatMap(this::around)
                 .distinct()
                 .filter(rival -> rival == shard
                         || fragment(rival).ends().stream()
-                                .anyMatch(end -> end.kind().source()))
+                                .anyMatch(each -> each.kind().source()))
                 .toList();
+        List<Integer> deciders = partners.get(end).stream()
+                .flatMap(partner -> partners.get(partner).stream())
+                .filter(other -> ends.get(other).kind().source())
+                .map(homes::get)
+                .distinct()
+                .toList();
+        int trips = 2 * (near.size() + 2);
+        return deciders.isEmpty() || deciders.size() > 2
+                ? new RoundTrips.Allowed(trips, tripNanos(near))
+                : new RoundTrips.Allowed(Math.min(trips, RoundTrips.inTree(deciders.size())), tripNanos(deciders));
+    }
+
+    private long tripNanos(List<Integer> rivals) {
         long routeNanos =
                 rivals.stream().mapToLong(this::longestRouteNanos).max().orElseThrow();
         long commitNanos = rivals.stream()
@@ -42,7 +83,7 @@ final class MeshTrips {
                         .commitNanos())
                 .max()
                 .orElseThrow();
-        return new RoundTrips.Allowed(2 * (rivals.size() + 2), routeNanos + commitNanos);
+        return routeNanos + commitNanos;
     }
 
     private Stream<Integer> around(int shard) {

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The tree of a connected group of fragments, worked out from the deployment, and what promise 5 allows in it. */
@@ -36,17 +35,15 @@ final class RoundTrips {
 
     /** For each of the group's ends. */
     static List<Allowed> byEnd(World world, List<Fragment> fragments) {
-        IntFunction<Allowed> byShard;
-        if (fragments.getFirst().neighbourhood() == null) {
-            Allowed anywhere = new RoundTrips(world, fragments).allowed();
-            byShard = _ -> anywhere;
-        } else {
-            byShard = new MeshTrips(world, fragments)::at;
-        }
-        return fragments.stream()
-                .flatMap(fragment ->
-                        Collections.nCopies(fragment.ends().size(), byShard.apply(fragment.shard())).stream())
-                .toList();
+        int ends = fragments.stream().mapToInt(fragment -> fragment.ends().size()).sum();
+        return fragments.getFirst().neighbourhood() == null
+                ? Collections.nCopies(ends, new RoundTrips(world, fragments).allowed())
+                : IntStream.range(0, ends).mapToObj(new MeshTrips(world, fragments)::at).toList();
+    }
+
+    /** The round trips that promise 5 allows where so many fragments can decide. */
+    static int inTree(int deciders) {
+        return 2 * deciders * (deciders + 2);
     }
 
     static long longestNanos(World world, List<Fragment> fragments) {
@@ -58,7 +55,7 @@ final class RoundTrips {
 
     /** The round trip is the longest from the root. */
     private Allowed allowed() {
-        return new Allowed(2 * deciders * (deciders + 2), routeNanos + commitNanos);
+        return new Allowed(inTree(deciders), routeNanos + commitNanos);
     }
 
     private int visit(Fragment fragment, long fromRootNanos, List<Fragment> visited) {

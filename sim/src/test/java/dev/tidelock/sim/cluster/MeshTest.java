@@ -2,10 +2,12 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.place.Meshes;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
 import dev.tidelock.sim.cluster.Harbour.Figures;
 import dev.tidelock.sim.cluster.Harbour.Shape;
 import java.util.List;
@@ -105,6 +107,43 @@ class MeshTest {
         ring.run(300);
 
         assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    /** The first put waits long for a far take. The third comes when the second's bid has been heard. */
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "third"})
+    void aPutDoesNotPassOneThatItsShardHadHeardOf(String thirdClient) {
+        assertThat(itemsOfThreePuts(thirdClient, 100)).containsExactly(item(1), item(2), item(3));
+    }
+
+    /** Expected to fail, as the known issues say. */
+    @Test
+    void norOneThatItHearsOfLater() {
+        List<Value> taken = itemsOfThreePuts("third", 2);
+
+        assertThat(taken).containsExactlyInAnyOrder(item(1), item(2), item(3));
+        assertThatThrownBy(() -> assertThat(taken).containsExactly(item(1), item(2), item(3)))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static List<Value> itemsOfThreePuts(String thirdClient, int lastGapMillis) {
+        Lockstep ring = new Lockstep(Shape.ring(6).plan());
+        ring.spread(0, 1, 40);
+        ring.spread(1, 2, 200);
+        List.of("out0", "out2").forEach(port -> ring.open(port).takeAll(100));
+        Service reader = ring.open("out1");
+        reader.takeAll(100);
+        Service first = ring.open("in1", "first");
+        Service third = thirdClient.equals("first") ? first : ring.open("in1", thirdClient);
+        ring.run(500);
+
+        first.put(item(1));
+        ring.run(30);
+        ring.open("in0").put(item(2));
+        ring.run(lastGapMillis);
+        third.put(item(3));
+        ring.run(3000);
+        return reader.taken;
     }
 
     @Test
