@@ -467,6 +467,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A `jobs` or `join` that was full of bad items had good puts refused](bad-items-fill-keyed-buffer.md) | fixed | progress |
 | [A bad partner cost a put its turn](bad-partner-costs-turn.md) | fixed | progress |
 | [A `jobs` that is full of bad records has good puts refused](bad-records-fill-jobs.md) | fixed | progress |
+| [A stream of bad results stopped a `jobs`](bad-results-stop-jobs.md) | fixed | progress |
 | [A long run of bad items wedged its buffer](bad-run-wedges-buffer.md) | fixed | progress |
 | [Ballots made a put wait that a filter would drop](ballots-hold-dropped-puts.md) | fixed | progress |
 | [Blocked producers kept out the puts that they waited for](blocked-producers-expire-finished-jobs.md) | fixed | progress |

@@ -2,23 +2,17 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Another shard refuses bad results for a jobs. Each such round holds the jobs still, as the partner that the result would have had. */
+/** Another shard refuses bad results for a jobs. Each such round relies on the jobs' room, as the partner that the result would have had. */
 class BadResultsTest {
-    @Test
-    void theyHoldUpNoJobIfTheyPause() {
-        assertThat(isLeasedBesideABadResultEvery(200)).isTrue();
-    }
-
-    /** Expected to fail, as the known issues say. */
-    @Test
-    void norIfTheirRoundsOverlap() {
-        boolean leased = isLeasedBesideABadResultEvery(2);
-
-        assertThatThrownBy(() -> assertThat(leased).isTrue()).isInstanceOf(AssertionError.class);
+    /** At the shorter interval their rounds overlap. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 2})
+    void theyHoldUpNoJob(int everyMillis) {
+        assertThat(isLeasedBesideABadResultEvery(everyMillis)).isTrue();
     }
 
     private static boolean isLeasedBesideABadResultEvery(int millis) {
