@@ -686,7 +686,7 @@ Three of `BallotsTest`'s cases cast a ballot after a pause in their stream. They
 | `LogTest.itKeepsAsManyFilesAsItFilledSinceTheLastSnapshot` | The second release cut the log to 17 files. | [The rule has changed](reusing-files.md). Under a new name it demands the same 17 files after repeated trims, and that neither a release nor the first trim deletes any. |
 | `StorageFaultsTest` | All snapshots had about one length. | Their lengths vary, so that old bytes would show. |
 
-## Ballots and pools
+## Ballots, meshes and pools
 
 The review above found one wait that promise 5 forbids, which has [been fixed](bugs/ballots-hold-dropped-puts.md).
 
@@ -694,4 +694,8 @@ The review above found one wait that promise 5 forbids, which has [been fixed](b
 |---|---|
 | `BallotsTest` | Three cases cast a ballot after a pause in their stream. They now renew the port's pledge first, and assert what they did. The case that was expected to fail must pass, for the stream's own client and after 20 ms in place of 60. |
 | `FilesTest.aPoolWhoseItemComesStraightBackGetsAWarning` | Such a connector is refused now, which `RackTest` checks. The random connectors have none. |
+| `RackTest`'s sleeping puts | It also runs across cuts, where it gets 1,500 ms for its 100 steps. |
+| `Scenario.placeAtRandom` | It also drops a rule if placement refuses to part two bags. That was an error of the set-up, in 1 of 700 `racks` seeds. |
+| `MeshTrips` | Stricter. Where one or two fragments can decide for a request's ends, it allows six or sixteen round trips, of their routes alone. |
+| `BadResultsTest` | The case that was expected to fail must pass. |
 | `faults/harness/blocked.py` | It reads the new wording of `why`. |

@@ -44,6 +44,32 @@ So a mesh is chosen up to five rivals, and not for a ring of three. **A ring of 
 | [No step goes along](attempts/mesh-strict-order.patch) | 830 | 270 | 1,191 | 9 |
 | A former holder's [shares are refused](attempts/mesh-refuses-shares.patch) | 1,722 | 901 | 1,660 | 9 |
 
+### Who may go along
+
+At first a younger put went along with an older one however long after a rival's bid it had come. Promise 5 serves the longest-waiting first, so stricter rules were tried.
+*Passed* is the p99 of how much later than an item a reader's earlier items were sent. The ring has 12 cells, and each cell is the median wait and that, in ms.
+
+| A put goes along | Four open puts a writer | 16 writers a cell, with one each | 500 a second from 64 writers a cell |
+|---|---|---|---|
+| Always | 27; 0 | 27; 0 | 27; 20 |
+| **If it came before the rival's claim was heard** | 27; 0 | 27; 0 | 30; 41 |
+| If its writer has waited longer than the rival | 27; 0 | 27; 211, with a fairness of 0.11 | 185; 966 |
+| [Never](attempts/mesh-strict-order.patch) | 70; 115 | | |
+
+Strict turns make the order worse for a reader. They allow one put in a round, so queues grow, and a client's next put counts as waiting only once its last is served.
+A tree passes more too: with one writer a cell at 500 a second it has 77; 728, where the mesh has 28; 19.
+
+The order cannot be exact while waits stay local. A step that waits for an older rival at one end would have to hold up younger steps at its others, and those have nothing in common with that rival.
+
+### Size
+
+The shapes of `benchmarks/meshes`, in the simulator, have these medians in ms. So the protocol costs no more at 36 than at 12, within a tenth.
+
+| Fragments | 12 | 16 | 24 | 36 | 64 |
+|---|--:|--:|--:|--:|--:|
+| Grid in rows of four | 71 | 75 | 78 | 75 | 76 |
+| Pairs, with 64 open puts | 20 | | 21 | 21 | |
+
 ## On real servers
 
 `benchmarks/meshes` runs the same three shapes with a server for each fragment, and 4 ms between any two. One run with 12 servers on four cores of a busy machine gave a fairness of 0.79 for the ring, 0.80 for the grid and 0.88 for the pairs.
@@ -65,6 +91,6 @@ Its waits, of 85 to 266 ms, were those for the processors.
 1. **Regions that keep the tree.** Priorities can depend on the whole region. Spouts and rules have steps without a source, and only a join's shard knows its room.
 2. **A turn is a whole round.** An end belongs to one coordinator at a time, and its pledge with it, so a rival's first round has no early vote. Small rings and grids are fair now, but their nearest writers were quicker under a root.
 3. **A line of fragments** has the same rivalry as a ring, and keeps the tree, whose messages were not to change.
-4. **The bound is not proved.** A step yields only to older ones, but those may yield and return in turn. The simulator has not found a chain that breaks 2(k + 2) round trips.
+4. **The bound is not proved.** A step yields only to older ones, but those may yield and return in turn. The simulator has not found a chain that breaks 2(k + 2) round trips, nor the promised six and sixteen where one or two fragments can decide.
 5. Clients that pipeline take turns by rounds, where a tree has them alternate step by step.
 6. No fragment of a mesh [folds](folds.md).

@@ -44,6 +44,19 @@ A waking now concerns only those that went to sleep later, and wakes them at onc
 The simulator's progress oracle found one bug in 20 of the first 94 seeds: the first sleeper of a region was never woken, by an off-by-one in the searches' numbers.
 The new connectors also showed an older mistake in the history checker. It took an item that left a mailbox or bag for the last copy of one that a fifo still held, and so called true histories false.
 
+### Across a cut
+
+At first nothing slept in a cut region, on the guess that loans and offers would outdate every proof. They do not: a mirror's lanes report their items as a port's do, and an end that is not at hand is a lack like any other.
+Three rules were missing. An offer can put another item in a sleeper's place, and a new view of the fragments must wake all. A verdict or a failed round also changes a lane's first item, which 2 of 1,200 seeds showed by a false refusal.
+
+The simulator ran `benchmarks/matching`'s guard with its 650 resources on three shards, once each on a busy machine:
+
+| Unfit requests that wait | Processor time for a booking before, ms | After |
+|--:|--:|--:|
+| 0 | 4.4 | 3.3 |
+| 20 | 134 | 3.9 |
+| 200 | 1,130 | 2.1 |
+
 ## The cost of a booking
 
 A booking is one step that uses four racks, and three more that put its resources back. At first these took 50 µs of one thread, so the benchmark stopped at 19,500 a second.
@@ -62,4 +75,4 @@ The rest is flat: reading fields takes 12%, and the log 9%. Collections pause fo
 - All of a rack's items are in the heap. Paging them would put a disk read inside a search.
 - Only numbers are indexed as a range. With dates as text, a search goes through the items of the request's key.
 - Patience is off in a region with a rack, so small requests can keep passing a large one. Reserving for it would contradict "the oldest that fits".
-- Nothing sleeps in a cut region, whose items depend on loans and offers.
+- In a cut region with no guard, nothing sleeps. A search there tests each waiting put once.

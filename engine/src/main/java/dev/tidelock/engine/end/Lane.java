@@ -33,6 +33,10 @@ public abstract class Lane {
     Lane next;
 
     private long free;
+
+    /** The cursor when {@link #free} was counted. A verdict or a failed round moves it before the next count. */
+    private long countedFrom;
+
     private long sinceBeforeHolds;
     private long positionBeforeHolds;
 
@@ -155,11 +159,12 @@ public abstract class Lane {
     public void refresh() {
         boolean wasFree = isFree();
         long before = cursor;
+        long firstBefore = countedFrom;
         recount();
         if (wasFree != isFree() || (wasFree && before != cursor)) {
             end.stirred(this);
         }
-        if (wasFree && isFree() && before != cursor) {
+        if (wasFree && isFree() && firstBefore != cursor) {
             end.moveOn(this);
         }
         if (wasFree != isFree()) {
@@ -241,6 +246,7 @@ public abstract class Lane {
 
     private void recount() {
         cursor = Math.max(cursor, position());
+        countedFrom = cursor;
         long limit = limit();
         datedLimit = Math.min(datedLimit, limit);
         long nowFree = Math.max(0, limit - cursor);

@@ -220,6 +220,11 @@ public abstract class LiveEnd {
         order.put(lane, asleep);
     }
 
+    public void forgetSleepers() {
+        order = null;
+        listener = null;
+    }
+
     /** Its free lanes, longest waiting first, but those that sleep last. */
     public @Nullable Lane choice(int choice) {
         if (order != null) {
@@ -481,7 +486,7 @@ public abstract class LiveEnd {
     }
 
     /** The lane, which was free and still is, has another first item. */
-    void moveOn(Lane lane) {
+    public void moveOn(Lane lane) {
         noteLeaving(lane);
         noteArrival(lane);
     }

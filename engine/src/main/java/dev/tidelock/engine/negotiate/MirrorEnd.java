@@ -270,6 +270,8 @@ final class MirrorEnd extends LiveEnd {
 
         void update(Messages.LaneOffer offer) {
             boolean servedByOthers = isFree() && offer.getPosition() > cursor;
+            long cursorBefore = cursor;
+            Value firstBefore = listener != null && isFree() ? item(cursor) : null;
             limit = offer.getLimit();
             lanesWithMore += Boolean.compare(offer.getMore(), more);
             more = offer.getMore();
@@ -288,6 +290,10 @@ final class MirrorEnd extends LiveEnd {
                 index++;
             }
             refresh();
+            if (firstBefore != null && isFree() && cursor == cursorBefore && !firstBefore.equals(item(cursor))) {
+                // The put was withdrawn, and another has its seq.
+                moveOn(this);
+            }
             if (servedByOthers && isFree()) {
                 goToBack();
             }

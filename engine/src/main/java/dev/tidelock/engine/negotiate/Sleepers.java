@@ -8,6 +8,7 @@ import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Waiter;
 import dev.tidelock.engine.sleep.Dormitory;
@@ -22,7 +23,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Joins a view's searches to its {@link Dormitory}. Nothing sleeps in a region that is cut, where the items at hand depend on loans and offers. */
+/** Joins a view's searches to its {@link Dormitory}. */
 final class Sleepers implements Dormitory.Host {
     private final View view;
     private final Context context;
@@ -31,10 +32,26 @@ final class Sleepers implements Dormitory.Host {
     /** Null until it is needed, which in most regions is never. */
     private @Nullable Dormitory dormitory;
 
-    Sleepers(View view, Region region) {
+    Sleepers(View view, Region region, List<Piece> pieces) {
         this.view = view;
         context = region.context;
-        maySleep = region.readsItems() && !region.isCut();
+        maySleep = region.isCut() ? pieces.stream().anyMatch(Sleepers::hasGuard) : region.readsItems();
+    }
+
+    /** Only a guard tries an item with many partners. Elsewhere across a cut, loans and offers would wake items as often as searches try them. */
+    private static boolean hasGuard(Piece piece) {
+        return piece.fragment.atoms().stream()
+                .anyMatch(atom -> atom.primitive() instanceof Primitive.Rules automaton
+                        && atom.inputs().size() > 1
+                        && automaton.rules().stream().anyMatch(rule -> !rule.guards().isEmpty()));
+    }
+
+    /** The next view has other ends, so it tries every item again. */
+    void discard() {
+        if (dormitory != null) {
+            view.ends().forEach(LiveEnd::forgetSleepers);
+            dormitory = null;
+        }
     }
 
     /** To be called before a search within the turn. */

@@ -57,7 +57,7 @@ final class View implements Ends {
         this.bufferEnds = Arrays.stream(ends)
                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
                 .toList();
-        this.sleepers = new Sleepers(this, region);
+        this.sleepers = new Sleepers(this, region, pieces);
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
         this.attempts = new Attempts(this, negotiation.absentRivals, negotiation.lender, negotiation.bidder());
@@ -147,6 +147,7 @@ final class View implements Ends {
     void discard() {
         discarded = true;
         finder.cancel();
+        sleepers.discard();
         for (LiveEnd end : ends) {
             end.viewIndex = -1;
         }

@@ -32,6 +32,10 @@ final class RackTest {
       binop<"[a.id, b.id]">(b, t, out)
     }""".replace("FITS", FITS);
 
+    private static final String MATCHING =
+            "(ask, berth, truck, out) { all<\"b.kind == a.kind && c.size >= a.size\">(ask, berth, truck, out) }"
+                    + " all<test:string>(a?, b?, c?, out!) { #RBA {a, b, c, out} test(a, b, c), out = c }";
+
     private static Value thing(int id, String kind, int size) {
         return Value.json("{\"id\":%d,\"kind\":\"%s\",\"size\":%d}".formatted(id, kind, size));
     }
@@ -154,12 +158,10 @@ final class RackTest {
         assertThat(cluster.count("sleeps")).as("one truck wakes one request").isEqualTo(100);
     }
 
-    @Test
-    void putsThatNoWaitingPartnerSuitsSleepWhileOthersComeAndGo() {
-        Lockstep cluster = new Lockstep(
-                "(ask, berth, truck, out) { all<\"b.kind == a.kind && c.size >= a.size\">(ask, berth, truck, out) }"
-                        + " all<test:string>(a?, b?, c?, out!) { #RBA {a, b, c, out} test(a, b, c), out = c }",
-                "");
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ask=0 berth=1 truck=2 out=0", "ask=1 berth=0 truck=0 out=2"})
+    void putsThatNoWaitingPartnerSuitsSleepWhileOthersComeAndGo(String placement) {
+        Lockstep cluster = new Lockstep(MATCHING, placement);
         List<Service> resources = new ArrayList<>();
         for (int id = 0; id < 60; id++) {
             resources.add(cluster.open(id % 2 == 0 ? "berth" : "truck", "resource" + id));
@@ -176,12 +178,55 @@ final class RackTest {
         cluster.run(10);
         long settled = cluster.count("sleeps");
 
-        cluster.run(300, () -> good.keepOpen(1, thing(0, "dry", 40)));
+        cluster.run(placement.isEmpty() ? 300 : 1500, () -> good.keepOpen(1, thing(0, "dry", 40)));
 
         assertThat(out.taken).hasSizeGreaterThan(100);
         assertThat(cluster.count("sleeps") - settled)
                 .as("only the two resources that each step uncovers")
                 .isLessThanOrEqualTo(2L * out.taken.size());
+    }
+
+    @Test
+    void aFarPutThatSleepsIsTriedAgainWhenAnotherTakesItsSeqAndAfterAFailover() {
+        Lockstep cluster = new Lockstep(MATCHING, "ask=1 berth=0 truck=0 out=0");
+        cluster.open("berth").putAll(Collections.nCopies(2, thing(1, "dry", 40)));
+        Service trucks = cluster.open("truck");
+        trucks.put(thing(2, "dry", 40));
+        Service out = cluster.open("out");
+        out.takeAll(2);
+        Service first = cluster.open("ask", "asker");
+        first.put(thing(0, "dry", 45));
+        cluster.run(50);
+        assertThat(cluster.count("sleeps")).isPositive();
+
+        first.session.close();
+        cluster.open("ask", "asker").put(thing(0, "dry", 40));
+        cluster.run(50);
+        assertThat(out.taken).hasSize(1);
+
+        trucks.put(thing(3, "dry", 40));
+        cluster.open("ask", "other").put(thing(0, "dry", 45));
+        cluster.run(50);
+        cluster.elect(1);
+        cluster.open("ask", "other").put(thing(0, "dry", 40));
+        cluster.run(1500);
+        assertThat(out.taken).hasSize(2);
+    }
+
+    @Test
+    void theOneBehindItIsTriedOnceItHasHadItsVerdict() {
+        Lockstep cluster = new Lockstep(MATCHING, "ask=1 berth=0 truck=0 out=0");
+        cluster.open("berth").put(thing(1, "dry", 40));
+        cluster.open("truck").put(thing(2, "dry", 40));
+        cluster.open("out").take();
+        Service asker = cluster.open("ask");
+        cluster.run(50);
+
+        asker.session.put(1, thing(0, "dry", 45), 20 * Clock.MILLISECOND);
+        asker.session.put(2, thing(0, "dry", 40), 40 * Clock.MILLISECOND);
+        cluster.run(100);
+
+        assertThat(asker.hears()).containsExactly("1 refused", "2 completed");
     }
 
     @Test

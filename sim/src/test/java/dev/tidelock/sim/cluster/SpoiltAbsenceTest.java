@@ -87,12 +87,27 @@ class SpoiltAbsenceTest {
     /** Expected to fail, as the known issues say. */
     @Test
     void norIfTheirConnectionsClose() {
+        long millis = besideClosingReaders(writer -> writer.keepOpen(1)).longestGapMillis(0);
+
+        assertThatThrownBy(() -> assertThat(millis).isLessThan(BOUND_MILLIS)).isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail, as the known issues say. */
+    @Test
+    void andAPutWithATimeoutThenGetsItsVerdict() {
+        List<String> heard = besideClosingReaders(writer -> writer.poll(0)).hears();
+
+        assertThatThrownBy(() -> assertThat(heard).noneMatch(news -> news.endsWith("unknown")))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private Service besideClosingReaders(Consumer<Service> write) {
         Lockstep cluster = farApart(branchingLossies());
         List<String> ports = List.of(eight("p# q#", " ").split(" "));
         Map<String, Service> readers = new HashMap<>();
         Service writer = cluster.open("in");
         cluster.run(4000, () -> {
-            writer.keepOpen(1);
+            write.accept(writer);
             for (String port : ports) {
                 if (!readers.containsKey(port) && random.nextInt(50) == 0) {
                     Service reader = cluster.open(port, "reader " + cluster.millis());
@@ -103,9 +118,7 @@ class SpoiltAbsenceTest {
                 }
             }
         });
-
-        long millis = writer.longestGapMillis(0);
-        assertThatThrownBy(() -> assertThat(millis).isLessThan(BOUND_MILLIS)).isInstanceOf(AssertionError.class);
+        return writer;
     }
 
     private void poll(Service reader) {
