@@ -676,8 +676,6 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 | `failover_shuts_sessions_out` in Python and TypeScript | Idle readers, which now give their streams up and so are never turned away | Each reader takes, as Java's did. |
 
 `BalancerTest.aMachineWhosePartsAreAllSmallIsRelievedToo` stays. It has no clock, and its limit of 1.5 parts the cases: over six seeds the excess is 1.30 to 1.39, and 1.70 to 1.74 without the planner's rule for small parts.
-The review found one wait that promise 5 forbids, which has [been fixed](bugs/ballots-hold-dropped-puts.md).
-Three of `BallotsTest`'s cases cast a ballot after a pause in their stream. They now renew the port's pledge first, and assert what they did.
 
 ## Files that are written over
 

@@ -133,6 +133,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The saved requests of a dead asyncio process went on waiting](dead-python-put-fires.md) | fixed | delayed_or_refused |
 | [A low put was refused for a high item that had left](departed-rival-refuses-low-put.md) | fixed | delayed_or_refused |
 | [A put that a filter drops was refused across a cut](dropped-put-refused-across-cut.md) | fixed | delayed_or_refused |
+| [A put was refused while a failed round still held its partner](failed-round-hides-partner.md) | fixed | delayed_or_refused |
 | [A failover erased a take just as a change added a `lossy`](failover-as-lossy-is-added.md) | fixed | delayed_or_refused |
 | [A failover erased a take that a round had deferred](failover-erases-waiting-take.md) | fixed | delayed_or_refused |
 | [A failover in a change lost a parked take](failover-loses-parked-take.md) | fixed | delayed_or_refused |

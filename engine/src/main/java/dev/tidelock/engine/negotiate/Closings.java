@@ -392,7 +392,9 @@ final class Closings {
             public boolean ready(int end) {
                 return end == port.viewIndex
                         ? super.ready(end) || (port.hasSupply() && isWorthWaitingFor(port, request))
-                        : super.ready(end) && !mayHaveUnseen(view.end(end), askedTicket);
+                        : super.ready(end)
+                                && !mayHaveUnseen(view.end(end), askedTicket)
+                                && !hidesItems(view.end(end));
             }
 
             // A rival's next item is worth waiting for, unless its backlog has gone first once already.
@@ -446,6 +448,11 @@ final class Closings {
     /** What a round that fell short has held will be offered again, and so will items that are on their way. */
     private boolean isAboutToOffer(LiveEnd end, long ticket) {
         return end.broken || (Outlook.isInService(end) && mayHaveUnseen(end, ticket));
+    }
+
+    /** The items that it shows are behind those that a round which fell short has yet to let go. */
+    private static boolean hidesItems(LiveEnd end) {
+        return end.broken && end.kind().source();
     }
 
     private boolean mayHaveUnseen(LiveEnd end, long ticket) {

@@ -43,6 +43,31 @@ class TrueRefusalsTest {
         assertThat(writer.hears()).endsWith("1 completed", "2 refused");
     }
 
+    /** The round falls short at the reader. Until the far writer has let go, its port shows only the put behind the partner. */
+    @Test
+    void aPutWaitsForThePartnerThatAFailedRoundStillHolds() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, out) { sync(a, x) sync(b, y) same<\"a == b\">(x, y, m) sync(m, out) }"
+                        + " same<test:string>(a?, b?, out!) { #RBA {a, b, out} test(a, b), out = a }",
+                "a=1 b=2 x=0 y=0 m=0 out=3");
+        cluster.spread(0, 2, 60);
+        Service writer = cluster.open("a");
+        Service leaver = cluster.open("out", "leaver");
+        leaver.take();
+        cluster.run(5);
+        cluster.open("out").take();
+        cluster.open("b").putAll(List.of(item(7), item(8)));
+        cluster.run(200);
+
+        writer.session.put(1, item(7), 0);
+        cluster.run(1);
+        leaver.session.close();
+        cluster.run(500);
+
+        assertThat(cluster.count("aborted_rounds")).isPositive();
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
     /** Expected to fail, as the known issues say. Each such round voids a rival's that follows it. */
     @Test
     void noRoundIsBegunInVainBehindARefusalThatMustWait() {
