@@ -273,6 +273,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [An edited filter between a fork and its join mispaired items](raised-threshold-skews-join.md) | fixed | faithful |
 | [A rule that only read a cell's next content overwrote it](read-cell-is-overwritten.md) | fixed | faithful |
 | [A refused change let a letter be converted twice](refusal-forgets-letters-past.md) | fixed | faithful |
+| [A `remove` missed its resource's partition](remove-misses-its-partition.md) | fixed | faithful |
 | [Later items passed held ones after a change](repartition-reorders-key.md) | fixed | faithful |
 | [A repeated approval released a container's next visit](repeated-approval-releases-next-visit.md) | fixed | faithful |
 | [A new time and another edit ended a wait early](retimed-delay-frees-item-early.md) | fixed | faithful |

@@ -148,16 +148,23 @@ public final class Separability {
         });
     }
 
-    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. */
+    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. A pool's id picks its partition only if it is the key. */
     private void findKeyPorts() {
         ListMultimap<Integer, Integer> back = ArrayListMultimap.create();
         connector.channels().stream()
                 .filter(channel -> alteredOutputs(channel).findAny().isEmpty())
                 .forEach(channel -> channel.outputs().forEach(node -> back.putAll(node, channel.inputs())));
         BitSet toKeys = reached(back, connector.channels().stream().flatMap(Separability::keyInputs));
+        BitSet toStrayIds = reached(
+                back,
+                connector.channels().stream()
+                        .filter(channel -> channel.primitive() instanceof Primitive.Pool pool
+                                && (key == null || !key.equals(fieldRead(pool.key()))))
+                        .flatMap(Separability::keyInputs));
         ports(Operation.PUT)
                 .filter(port -> toKeys.get(port.node()))
-                .forEach(port -> exceptions.put(port.name(), Routing.By.ITEM));
+                .forEach(port ->
+                        exceptions.put(port.name(), toStrayIds.get(port.node()) ? Routing.By.NAMED : Routing.By.ITEM));
     }
 
     private static Stream<Integer> keyInputs(Channel channel) {

@@ -106,6 +106,15 @@ class SeparabilityTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"id, ITEM", "terminal, NAMED", ", NAMED"})
+    void anIdPicksItsResourcesPartitionOnlyIfItIsTheKey(@Nullable String key, Routing.By by) {
+        Separability found =
+                of("t(add, remove, ask, got) { pool<\"value.id\", \"true\", 9>(add, remove, ask, got) }", key);
+
+        assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("remove", by));
+    }
+
     private static Separability of(String text, @Nullable String key) {
         return new Separability(Plans.compile(text), key);
     }

@@ -23,7 +23,9 @@ public final class Routing {
         /** The item is the key, as at {@code cancel} and {@code remove}. */
         ITEM,
         /** The item's {@code ticket} tells it, as at {@code result}. */
-        TICKET
+        TICKET,
+        /** Only the writer can, as at the {@code remove} of a pool whose items do not lie in the partitions of their ids. */
+        NAMED
     }
 
     private final int count;
@@ -42,7 +44,7 @@ public final class Routing {
         this.field = switch (by) {
             case FIELD -> field;
             case TICKET -> "ticket";
-            case WRITER, ITEM -> "";
+            case WRITER, ITEM, NAMED -> "";
         };
         path = by == By.FIELD || by == By.TICKET ? KeyPath.of(this.field) : KeyPath.WHOLE;
     }
@@ -65,7 +67,7 @@ public final class Routing {
         if (by == By.WRITER) {
             return partitionOfWriter(writer);
         }
-        if (opaque) {
+        if (opaque || by == By.NAMED) {
             return NO_KEY;
         }
         if (by == By.TICKET) {
@@ -83,6 +85,7 @@ public final class Routing {
     /** Why a put has {@link #NO_KEY}. */
     public String whyNoKey() {
         return switch (by) {
+            case NAMED -> "an id does not tell in which partition its resource lies";
             case TICKET -> "the item needs a \"ticket\" that work gave, which picks its partition";
             case FIELD -> "the item needs a string or a number at \"" + field + "\", which picks its partition";
             case WRITER, ITEM -> "the item must be a string or a number, which picks its partition";

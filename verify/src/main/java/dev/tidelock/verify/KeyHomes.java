@@ -22,6 +22,9 @@ final class KeyHomes {
     private final int count;
     private final boolean hasJobs;
 
+    /** One whose ids are not the keys. */
+    private final boolean hasStrayIds;
+
     /** Whether an item may be a key itself, as at a {@code cancel}. */
     private final boolean takesKeys;
 
@@ -34,6 +37,9 @@ final class KeyHomes {
         takesKeys = connector.channels().stream()
                 .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
                         && keyed.takesKey(channel.inputs().size() - 1));
+        hasStrayIds = connector.channels().stream()
+                .anyMatch(channel -> channel.primitive() instanceof Primitive.Pool pool
+                        && !pool.key().equals("value." + field));
         hasJobs = connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Jobs);
     }
 
@@ -43,8 +49,8 @@ final class KeyHomes {
             return;
         }
         Object whole = takesKeys && !item.opaque() ? KeyPath.WHOLE.key(item.array()) : null;
-        if (whole != null && path == null) {
-            // Its port may go by the item or by the writer.
+        if (whole != null && (path == null || hasStrayIds)) {
+            // Its port may go by the item or by the writer, and that of a pool's `remove` by neither.
             return;
         }
         Object key =

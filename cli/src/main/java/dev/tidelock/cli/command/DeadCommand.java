@@ -177,11 +177,10 @@ final class DeadCommand {
         var total = new Dead.Outcome(done, stayed, unknown);
         output.report(total, () -> Output.line(verb + " " + Output.count(total.done(), "dead letter") + "."));
         if (stayed > 0) {
-            throw Failure.refused(
-                    Output.count(stayed, "letter")
-                            + " stayed: a letter cannot go back if its buffer is full, gone or a pool, or if a change would not have"
-                            + " carried it there. To return a pool's resource, take it from " + choice.connector
-                            + "/dead-letter and put it at the pool's add");
+            throw Failure.refused(Output.count(stayed, "letter")
+                    + " stayed: a letter cannot go back if its buffer is full, gone or a pool, or if a change would not have"
+                    + " carried it there. To return a pool's resource, take it from " + choice.connector
+                    + "/dead-letter and put it at the pool's add");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));

@@ -323,7 +323,8 @@ public final class KeyedBuffer extends Region {
     /** A bad result relies only on its input's room, which no work here takes away. A stream of them must not stop that work. */
     private boolean isReliedOn() {
         for (int end = 0; end < queues.size(); end++) {
-            if (queues.get(end).outer.reasons > 0 && !(end < store.inputs() && kind.takesResults(end) && kind.room(end) > 0)) {
+            if (queues.get(end).outer.reasons > 0
+                    && !(end < store.inputs() && kind.takesResults(end) && kind.room(end) > 0)) {
                 return true;
             }
         }

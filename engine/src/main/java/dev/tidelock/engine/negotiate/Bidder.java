@@ -113,9 +113,10 @@ final class Bidder {
         long cameNanos = IntStream.range(0, step.uses())
                 .filter(use -> view.end(step.end(use)).piece.isOwn())
                 .mapToObj(use -> view.finder.lane(step.end(use), step.choice(use)))
-                .mapToLong(lane -> lane instanceof ClientLane client && client.end.kind().source()
-                        ? client.nextPutCameNanos()
-                        : Long.MIN_VALUE)
+                .mapToLong(lane ->
+                        lane instanceof ClientLane client && client.end.kind().source()
+                                ? client.nextPutCameNanos()
+                                : Long.MIN_VALUE)
                 .max()
                 .orElse(Long.MIN_VALUE);
         return IntStream.range(0, step.size()).map(step::involved).filter(index -> {

@@ -392,9 +392,7 @@ final class Closings {
             public boolean ready(int end) {
                 return end == port.viewIndex
                         ? super.ready(end) || (port.hasSupply() && isWorthWaitingFor(port, request))
-                        : super.ready(end)
-                                && !mayHaveUnseen(view.end(end), askedTicket)
-                                && !hidesItems(view.end(end));
+                        : super.ready(end) && !mayHaveUnseen(view.end(end), askedTicket) && !hidesItems(view.end(end));
             }
 
             // A rival's next item is worth waiting for, unless its backlog has gone first once already.

@@ -43,7 +43,8 @@ final class Sleepers implements Dormitory.Host {
         return piece.fragment.atoms().stream()
                 .anyMatch(atom -> atom.primitive() instanceof Primitive.Rules automaton
                         && atom.inputs().size() > 1
-                        && automaton.rules().stream().anyMatch(rule -> !rule.guards().isEmpty()));
+                        && automaton.rules().stream()
+                                .anyMatch(rule -> !rule.guards().isEmpty()));
     }
 
     /** The next view has other ends, so it tries every item again. */

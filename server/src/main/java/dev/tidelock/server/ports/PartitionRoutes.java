@@ -67,10 +67,13 @@ record PartitionRoutes(Directory directory) {
         }
         Routing routing = partitioning.routing(client.port());
         String port = whole + "/" + client.port();
-        return (isPartition(client) ? Failure.NOT_FOUND : Failure.BAD_REQUEST)
-                .because(whole + " has " + partitioning.inWords() + ". Name one, from " + PartitionNames.of(port, 0)
-                        + " to " + PartitionNames.of(port, partitioning.count() - 1)
-                        + ", or use a library of release 0.6.0 or later")
+        Failure failure = isPartition(client) ? Failure.NOT_FOUND : Failure.BAD_REQUEST;
+        String nameOne = whole + " has " + partitioning.inWords() + ". Name one, from " + PartitionNames.of(port, 0)
+                + " to " + PartitionNames.of(port, partitioning.count() - 1);
+        if (routing.by() == Routing.By.NAMED) {
+            return failure.because(nameOne + ", since " + routing.whyNoKey());
+        }
+        return failure.because(nameOne + ", or use a library of release 0.6.0 or later")
                 .with(Error.newBuilder()
                         .setPartitioning(dev.tidelock.client.proto.Partitioning.newBuilder()
                                 .setCount(routing.count())

@@ -35,10 +35,13 @@ final class RoundTrips {
 
     /** For each of the group's ends. */
     static List<Allowed> byEnd(World world, List<Fragment> fragments) {
-        int ends = fragments.stream().mapToInt(fragment -> fragment.ends().size()).sum();
+        int ends =
+                fragments.stream().mapToInt(fragment -> fragment.ends().size()).sum();
         return fragments.getFirst().neighbourhood() == null
                 ? Collections.nCopies(ends, new RoundTrips(world, fragments).allowed())
-                : IntStream.range(0, ends).mapToObj(new MeshTrips(world, fragments)::at).toList();
+                : IntStream.range(0, ends)
+                        .mapToObj(new MeshTrips(world, fragments)::at)
+                        .toList();
     }
 
     /** The round trips that promise 5 allows where so many fragments can decide. */

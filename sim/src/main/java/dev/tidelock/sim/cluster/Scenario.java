@@ -345,7 +345,9 @@ record Scenario(Connector connector, Plan plan) {
             try {
                 return plan(connector, deployment, shards, count);
             } catch (PlanException e) {
-                if (shards.isEmpty() || !String.valueOf(e.getMessage()).matches("placement may not cut.*|bags .* must share a shard.*")) {
+                if (shards.isEmpty()
+                        || !String.valueOf(e.getMessage())
+                                .matches("placement may not cut.*|bags .* must share a shard.*")) {
                     throw e;
                 }
                 shards.remove(Iterables.get(shards.keySet(), random.nextInt(shards.size())));
