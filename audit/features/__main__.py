@@ -1,6 +1,6 @@
 """Drives connectors with all the newer features through faults, changes, moves and backups, and judges the record.
 
-It then restores backups from amid that run into other clusters, goes on there, and judges those records too.
+It then restores a backup from amid that run into another cluster, and does the same there.
 """
 
 import argparse
@@ -24,9 +24,9 @@ from . import haul, mail, pairs, streams, topic
 from .libraries import COMMANDS, Puppet
 from .lines import Scene
 from .performance import inherit, judge, perform
-from .record import Op, save
+from .record import Json, save
 from .stage import Play
-from .upkeep import Backup, Operator
+from .upkeep import Operator
 
 PLAYS = {play.name: play for play in (topic.TOPIC, mail.CALLS, mail.LETTERS, haul.HAUL, pairs.PAIRS, streams.RING,
                                       streams.STREAM)}
@@ -38,13 +38,13 @@ def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit/together", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=0, help="of faults; each kind happens at least once")
-    parser.add_argument("--faults", nargs="*", default=FAULTS, metavar="KIND", help="as for audit/run")
+    parser.add_argument("--faults", nargs="+", default=FAULTS, metavar="KIND", help="as for audit/run")
     parser.add_argument("--plays", nargs="+", choices=PLAYS, default=list(PLAYS))
     parser.add_argument("--servers", type=int, default=6, help="with six, servers are drained and copies converted")
     parser.add_argument("--copies", type=int, choices=[3, 5], default=3, help="at the start")
     parser.add_argument("--heap", default="1g", help="of each server")
     parser.add_argument("--large", type=float, default=0.02, help="the share of items that have up to 80 KB")
-    parser.add_argument("--restores", type=int, default=1, help="how many of the backups to go on from")
+    parser.add_argument("--restores", type=int, default=2, help="how often to go on from a backup of the run before")
     parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
     return parser.parse_args()
 
@@ -69,19 +69,12 @@ async def _scene(options: argparse.Namespace, folder: Path, size: int, copies: i
         save(scene.ops, folder / "record.jsonl")
 
 
-async def _first_run(scene: Scene, plays: list[Play], options: argparse.Namespace) -> list[Backup]:
-    operator = Operator(scene, plays)
-    await operator.deploy()
-
+async def _act(scene: Scene, plays: list[Play], operator: Operator, faults: Plan) -> None:
     async def trouble() -> None:
         await asyncio.sleep(10)
         async with asyncio.TaskGroup() as group:
             group.create_task(operator.work())
-            if options.faults:
-                await inject_faults(scene.cluster, Record(), Plan([], options.faults, options.seconds, []),
-                                    Random(options.seed))
-            else:
-                await asyncio.sleep(options.seconds)
+            await inject_faults(scene.cluster, Record(), faults, Random(scene.random.random()))
             operator.working = False
         print(f"  The operator's calls, with their status or exit code: {dict(sorted(operator.deeds.items()))}")
 
@@ -91,26 +84,26 @@ async def _first_run(scene: Scene, plays: list[Play], options: argparse.Namespac
     finally:
         await asyncio.gather(*(puppet.stop() for puppet in puppets.values()))
     await judge(scene, plays)
-    return operator.backups
-
-
-async def _go_on(scene: Scene, plays: list[Play], ops: list[Op], backup: Backup) -> None:
-    await scene.cluster.must("restore", str(backup.folder))
-    await inherit(scene, ops, backup)
-    await perform(scene, plays, {}, asyncio.sleep(5))
-    await judge(scene, plays)
 
 
 async def _run(options: argparse.Namespace, folder: Path) -> list[Finding]:
     findings: list[Finding] = []
-    backups: list[Backup] = []
+    versions: dict[str, list[Json]] = {}
     random, plays = Random(options.seed), [PLAYS[name] for name in options.plays]
-    async with _scene(options, folder / "first", options.servers, options.copies, random, findings) as first:
-        backups = await _first_run(first, plays, options)
-    for backup in random.sample(backups, min(len(backups), options.restores)):
-        print(f"Going on from {backup.folder.name}", flush=True)
-        async with _scene(options, folder / f"from-{backup.folder.name}", 3, 3, random, findings) as scene:
-            await _go_on(scene, plays, first.ops, backup)
+    async with _scene(options, folder / "first", options.servers, options.copies, random, findings) as scene:
+        operator = Operator(scene, plays, versions)
+        await operator.deploy()
+        await _act(scene, plays, operator, Plan([], options.faults, options.seconds, []))
+    for index in range(1, options.restores + 1):
+        if findings or not operator.backups:
+            break
+        backup, ops = random.choice(operator.backups), scene.ops
+        print(f"Going on from {backup.folder.relative_to(folder)}", flush=True)
+        async with _scene(options, folder / f"restored-{index}", 3, 3, random, findings) as scene:
+            await scene.cluster.must("restore", str(backup.folder))
+            await inherit(scene, ops, backup)
+            operator = Operator(scene, plays, versions)
+            await _act(scene, plays, operator, Plan([], [random.choice(options.faults)], 25, []))
     return findings
 
 

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import takewhile
 
 from .record import Json, Op, completed, grouped
 from .rules import by_id, cancels_answered, cancels_in_time, cancels_of, exactly_once
@@ -92,7 +92,7 @@ def _judge_pool(ops: list[Op], kind: str) -> Iterator[str]:
         elif order:
             if any(add.precedes(retire) and retire.precedes(order) for retire in retired[add.value["id"]]):
                 yield f"{take} has a truck that was retired"
-            for older in added[:added.index(add)]:
+            for older in takewhile(lambda other: other is not add, added):
                 name = older.value["id"]
                 is_free = name not in users or take.precedes(orders.get(users[name][0]["id"], take))
                 if is_free and not retired[name] and _fits(kind, order.value, older.value):
@@ -108,7 +108,7 @@ def judge_rest(ops: list[Op], held: dict[str, int]) -> Iterator[str]:
         least = sum(all(retire.precedes(add) for retire in retired[add.value["id"]]) for add in free)
         most = sum(not any(add.precedes(retire) for retire in retired[add.value["id"]]) for add in free)
         count = held[f"{kind}->{kind}Got"]
-        if not all(first <= second for first, second in pairwise([least, count, most])):
+        if not least <= count <= most:
             yield f"the pool has {count} of kind {kind}, and should have from {least} to {most}"
 
 
@@ -120,4 +120,5 @@ HAUL = Play(
     '''binop<"{'truck': a, 'crane': b}">(truckGot, craneGot, both) '''
     '''binop<"{'id': a.id, 'key': a.key, 'order': a, 'truck': b.truck, 'crane': b.crane}">(ask, both, booked) '''
     f'cancellablejobs<"value.key", "{LEASE_S}s", {TRIES}, CAPACITY>(booked, work, result, done, done, cancel, stopped)',
-    ["*"], cast, judge, judge_rest=judge_rest)
+    ["order truck retire crane ask cancel", "work", "result", "done", "unbooked", "stopped"],
+    cast, judge, judge_rest=judge_rest, never_empty=True)

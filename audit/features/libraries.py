@@ -80,7 +80,8 @@ class Session:
     def __init__(self, scene: Scene, puppet: Puppet, connectors: list[str], port: str, client: str) -> None:
         self._scene, self._puppet, self._connectors, self._port, self._client = scene, puppet, connectors, port, client
         self._address = f"{connectors[0].partition('@')[0]}/{port}"
-        self._seen: dict[tuple[str, int], Op] = {}
+        self._seen = {(op.connector, op.seq): op for op in scene.ops
+                      if op.connector in connectors and (op.port, op.client) == (port, client)}
 
     async def put(self, values: list[Any]) -> list[Op]:
         sent = now()

@@ -28,6 +28,7 @@ class Play:
     key: str = "key"  # Empty for the writer's name.
     history_s: int = 86_400  # 0 for none.
     max_bytes: int = 0
+    never_empty: bool = False  # Once it has run, so that another number of partitions must be refused.
     # Of the same operations, and of how many items each buffer still holds.
     judge_rest: Callable[[list[Op], dict[str, int]], Iterable[str]] | None = None
 
@@ -44,7 +45,7 @@ class Play:
 class Stage:
     scene: Scene
     play: Play
-    puppets: dict[str, Puppet]  # A language that is missing here goes over HTTP.
+    puppets: dict[str, Puppet]  # By language.
     feeding: bool = True
     serving: bool = True
     feeders: list[Coroutine[Any, Any, None]] = field(default_factory=list)

@@ -78,4 +78,4 @@ def judge(ops: list[Op]) -> Iterator[str]:
 
 TOPIC = Play("topic", "in, out",
              f'stamp(in, stamped) fifo<40>(stamped, queued) log<"{KEPT_S}s", CAPACITY>(queued, out)',
-             ["in stamped", "queued", "out"], cast, judge, partitions=3)
+             ["in stamped", "queued", "out"], cast, judge, partitions=3, never_empty=True)

@@ -2,8 +2,9 @@
 
 import asyncio
 import json
+import shutil
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from blackbox.cases import treo
@@ -23,12 +24,12 @@ class Backup:
 
 
 class Operator:
-    def __init__(self, scene: Scene, plays: list[Play]) -> None:
+    def __init__(self, scene: Scene, plays: list[Play], versions: dict[str, list[Json]]) -> None:
+        """`versions` has each play's compiled connectors, once an operator has deployed them."""
         self.working = True
         self.backups: list[Backup] = []
         self.deeds: Counter[str] = Counter()
-        self._scene, self._plays = scene, plays
-        self._versions: dict[str, list[Json]] = {}
+        self._scene, self._plays, self._versions = scene, plays, versions
 
     async def deploy(self) -> None:
         await asyncio.gather(*map(self._compile, self._plays))
@@ -36,7 +37,7 @@ class Operator:
             await self._scene.must("deploy", self._deployment(play), 120)
 
     async def work(self) -> None:
-        await asyncio.gather(self._change(), self._back_up(), self._look_up(), self._reshape())
+        await asyncio.gather(self._change(), self._back_up(), self._look_up(), self._reshape(), self._retry_letters())
 
     async def _compile(self, play: Play) -> None:
         """The second version has larger buffers, and one more."""
@@ -74,7 +75,9 @@ class Operator:
         random = self._scene.random
         while await self._pause(1):
             play = random.choice(self._plays)
-            if random.random() < 0.6:
+            if play.never_empty and random.random() < 0.3:
+                await self._do("deploy", self._deployment(replace(play, partitions=play.partitions + 2)))
+            elif random.random() < 0.6:
                 await self._do("deploy", self._deployment(play))
             else:
                 to = random.choice(sorted(self._scene.cluster.servers()))
@@ -92,14 +95,25 @@ class Operator:
                 await self._do("drain", request | {"undo": True})
 
     async def _back_up(self) -> None:
+        """All go to one folder, also those of later clusters, so that each builds on what is there."""
         cluster = self._scene.cluster
-        while await self._pause(15):
-            began, folder = now(), cluster.folder / f"backup-{now():.0f}"
+        folder = cluster.folder.parent / "backups"
+        while await self._pause(8):
+            began = now()
             addresses = ",".join(entry["address"] for entry in cluster.servers().values())
-            ran = await cluster.run("backup", str(folder), "--cluster", addresses)
+            ran = await cluster.run("backup", str(folder), "--keep", "2", "--cluster", addresses)
             self.deeds[f"backup {ran.code}"] += 1
             if ran.code == 0:
-                self.backups.append(Backup(folder, began, now()))
+                self.backups.append(Backup(cluster.folder / f"backup-{len(self.backups) + 1}", began, now()))
+                await asyncio.to_thread(shutil.copytree, folder, self.backups[-1].folder)
+
+    async def _retry_letters(self) -> None:
+        """They fail again, and must still come only once."""
+        while await self._pause(2):
+            for play in self._plays:
+                request: Json = {"connector": play.name}
+                if ids := [letter["id"] for letter in (await self._scene.ask("dead-list", request)).fields["letters"]]:
+                    await self._do("dead-retry", request | {"ids": ids})
 
     async def _look_up(self) -> None:
         while await self._pause(0.3):
