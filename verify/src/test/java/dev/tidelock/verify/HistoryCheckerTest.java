@@ -300,6 +300,21 @@ class HistoryCheckerTest {
         assertThat(check(checker, history).violations().isEmpty()).isEqualTo(allowed);
     }
 
+    /** No take shows the time of the stamp that was set aside. */
+    @Test
+    void soMayAStampedOne() {
+        Connector stamping = Treo.compileText(
+                "main",
+                Treo.libraryImports() + "\nmain(a, x) { stamp(a, s) fifo<9>(s, m) filter<\"value.value > 0\">(m, x) }",
+                Map.of());
+        String stamp = "{\"client\":\"client\",\"seq\":%1$d,\"at\":\"2027-01-01T00:00:0%1$d.000Z\",\"value\":%1$d}";
+        HistoryChecker checker = new HistoryChecker(Map.of("c", stamping)).fresh(true);
+        checker.addLetter("c", Value.json(stamp.formatted(1)));
+
+        assertThat(check(checker, "a 1 0 9 s; a 2 10 19 t; x " + stamp.formatted(2) + " 20 29 u").violations())
+                .isEmpty();
+    }
+
     /** Items pass a buffer and then the channels, and the reader gets {@code got} and no more. */
     private Findings checkFile(String channels, List<String> put, List<String> got) throws IOException {
         List<String> lines = new ArrayList<>();

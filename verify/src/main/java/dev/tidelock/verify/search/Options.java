@@ -20,10 +20,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what can happen next in the search's present state. An option is one move, or several at the same instant. */
 final class Options {
+    private static final Pattern TIME_OF_STAMP = Pattern.compile("\"at\":\"[-0-9T:.]+Z\"");
+
     private static final int MOVES_LIMIT = 4096;
 
     /** A port with so many puts is taken to offer anything to an expression that also reads a cell. */
@@ -261,15 +264,17 @@ final class Options {
     }
 
     private boolean isOrdered(Item item) {
-        Value sought = withoutTickets(item.value());
-        return ordered.stream().anyMatch(named -> Values.same(withoutTickets(named.value()), sought));
+        Value sought = withoutGuesses(item.value());
+        return ordered.stream().anyMatch(named -> Values.same(withoutGuesses(named.value()), sought));
     }
 
-    /** The search makes up the tickets that no take has shown. */
-    private static Value withoutTickets(Value value) {
-        return value.opaque()
-                ? value
-                : Value.json(KeyedModel.TICKET.matcher(value.toString()).replaceAll("null"));
+    /** The search makes up the tickets and the stamps' times that no take has shown. */
+    private static Value withoutGuesses(Value value) {
+        if (value.opaque()) {
+            return value;
+        }
+        String undated = TIME_OF_STAMP.matcher(value.toString()).replaceAll("\"at\":null");
+        return Value.json(KeyedModel.TICKET.matcher(undated).replaceAll("null"));
     }
 
     private boolean collectHidden(Purpose purpose, int number, List<Move> moves, int limit) {
