@@ -381,7 +381,7 @@ public final class Copies implements ChunkHolders {
         storageHealth.judge(!failed.isEmpty());
     }
 
-    /** Closes the copies that a saved view has started with servers that have since been given up. The catalog must be a recent one. */
+    /** Closes the copies that a saved view, or a `recover`, has started with servers that have left since. The catalog must be a recent one. */
     public void closeMisled(Catalog catalog) {
         for (Copy copy : all()) {
             Shard shard = catalog.shards().get(copy.shard());

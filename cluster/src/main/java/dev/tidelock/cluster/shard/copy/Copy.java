@@ -59,6 +59,8 @@ public final class Copy implements LocalCopy, ChunkHolder {
     /** The servers that it asks at its start, whatever its log says. */
     private volatile List<String> expected = List.of();
 
+    private volatile boolean forced;
+
     Copy(int shard, CopyContext context) {
         this.shard = shard;
         this.context = context;
@@ -231,14 +233,15 @@ public final class Copy implements LocalCopy, ChunkHolder {
     public CompletableFuture<Void> goOnWith(List<String> survivors) {
         noteFork();
         expected = survivors;
+        forced = true;
         return group().forceMembers(survivors);
     }
 
-    /** Whether it is alone in its log, and asks servers that are not among these. It must hear from all that it was started with. */
+    /** Whether it waits for servers that are not among these. Alone in its log, or among survivors, it must hear from all that it expects. */
     boolean asksBeyond(List<String> holders) {
         GroupStatus status = group().status();
         return status.role() == GroupStatus.Role.ASKING
-                && status.members().size() == 1
+                && (forced || status.members().size() == 1)
                 && !holders.containsAll(expected);
     }
 
