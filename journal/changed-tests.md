@@ -606,6 +606,8 @@ It now measures the sixth second, against the same 50 ms.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `FamilyAudit.finishDeploy` | It looks for uneven partitions only in the connector that it has just deployed. | That was the only one with partitions. `Archive` now has them too, and a storm may leave those uneven. |
+| `Rebuild` | It fails only the writes of fetched chunks. | It is meant to hold up a fetch. In seed 106377 at 19de7069 it also failed a chunk of the copy's own, which restarted that copy beside a dead one. That wait is a known issue, with scripts of its own. |
+| `verify`'s named letters | They are compared without the times of stamps. | It [objected falsely](bugs/verify-objects-to-a-stamp-set-aside.md). A stamp's client, `seq` and value must still match. |
 | `OrderBook` | Its last cancels must complete. | Stricter. One that timed out showed only as an order that had not left. |
 
 ## A review of the changes since 0.5.0

@@ -74,3 +74,23 @@ The simulator was not blind to this list. `force-erases-kept-takes` and `restore
 The race with `--forget`, the kill during `recover`, the second disaster and the trial before a restore were all added with these bugs in mind.
 `repeated-recover-names-nothing` passed 1,000 seeds, since the kill hit the call that only asks for a version. Once it hit the answer, 2 of 200 seeds failed with no bug planted: [the fix was incomplete](bugs/repeated-recover-names-nothing.md).
 `lost-chunk-wedges-catch-up` needs two bad disks, and `forgotten-force-leaves-hollow-queue` a copy of a backlog that lasts. No seed has the first, and neither was planted.
+
+## The long run before 0.6.0
+
+The aim was 50,000 seeds from 100000. They ran in batches on a machine that other tests kept busy, each batch on the latest build.
+
+| Build | Seeds | Failed |
+|---|--:|--:|
+| d0d370b7 | About 2,400 | 6 |
+| 19de7069 | Over 3,000 | 2 |
+
+| Cause | Seeds | Fault of | Fix |
+|---|---|---|---|
+| A keyed buffer's inputs stayed closed | 100055, and by its symptom 100094 | The product | [Run it again](bugs/cancel-waits-for-good.md) |
+| `recover` brought back a used step id | 100332 | The product | [Skip by terms](bugs/recover-revives-step-id.md) |
+| A drain spun when the catalog's leader was deposed | 100360 | The product | cf4c98b4 |
+| A cluster stayed stuck around a `recover` | 100721, 101395, 106817 | The product | [Three rules](bugs/recovered-cluster-is-stuck.md) |
+| A take at an earlier division forbade every later one | 113, once `Archive` drew partitions | The product | [Judge only the latest](bugs/fewer-partitions-strand-items-taken-ahead.md) |
+| `Rebuild` failed a write that was no fetch | 106377 | The scenario | [Listed](changed-tests.md#the-cluster-simulators-audits) |
+
+None lost or doubled an item.

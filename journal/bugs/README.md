@@ -439,7 +439,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Commands told the operator what was not so](operator-is-told-untruths.md) | fixed | operations |
 | [An overtaken admin call waited 55 s for its answer](overtaken-admin-call-hangs.md) | fixed | operations |
 | [`recover` brought back a step whose id another had got](recover-revives-step-id.md) | fixed | operations |
-| [Three ways in which a cluster stayed stuck around a `recover`](recovered-cluster-is-stuck.md) | fixed | operations |
+| [Four ways in which a cluster stayed stuck around a `recover`](recovered-cluster-is-stuck.md) | fixed | operations |
 | [A recovered shard still counted as unavailable](recovered-gatherer-stays-unavailable.md) | fixed | operations |
 | [A repeated `recover` named and mended nothing](repeated-recover-names-nothing.md) | fixed | operations |
 | [A replayed `demote` gave a false reason](replayed-demotion-gives-false-reason.md) | fixed | operations |
@@ -462,6 +462,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The checker crashed on a deeply nested group](verify-crashes-on-deep-group.md) | fixed | operations |
 | [`verify` rejected true histories of a `join`](verify-misjudges-buffered-join.md) | fixed | operations |
 | [`verify` objects to a retry that was set aside and given again](verify-objects-to-a-retry-set-aside.md) | fixed | operations |
+| [`verify` objected after a stamped item had been set aside](verify-objects-to-a-stamp-set-aside.md) | fixed | operations |
 | [The history checker outlasted its budget](verify-outlasts-its-budget.md) | fixed | operations |
 | [`verify --drained` passed a history that lost 90 of 100 items](verify-passes-lost-items.md) | fixed | operations |
 | [`why` said that a high input could flow while a full `join` blocked it](why-blames-blocked-priority.md) | fixed | operations |

@@ -311,7 +311,8 @@ class HistoryCheckerTest {
         HistoryChecker checker = new HistoryChecker(Map.of("c", stamping)).fresh(true);
         checker.addLetter("c", Value.json(stamp.formatted(1)));
 
-        assertThat(check(checker, "a 1 0 9 s; a 2 10 19 t; x " + stamp.formatted(2) + " 20 29 u").violations())
+        assertThat(check(checker, "a 1 0 9 s; a 2 10 19 t; x " + stamp.formatted(2) + " 20 29 u")
+                        .violations())
                 .isEmpty();
     }
 

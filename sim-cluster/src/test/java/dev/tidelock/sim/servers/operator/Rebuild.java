@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /**
  * A copy returns to a backlog, with its disk or with none, and the other follower dies as it begins to fetch that, or even before it starts. If it then becomes
@@ -19,6 +20,9 @@ import java.util.function.BooleanSupplier;
  */
 final class Rebuild {
     private static final long PATIENCE_NANOS = 10_000 * MILLISECOND;
+
+    /** The draft of a fetched chunk has its hash. A failed write of any other restarts the copy, which then waits for the dead one. */
+    private static final Pattern FETCHED = Pattern.compile("draft-\\d+-\\p{XDigit}+");
 
     private final Stage stage;
     private final World world;
@@ -92,7 +96,8 @@ final class Rebuild {
         boolean[] begun = {false};
         fetching.disk.inject(call -> {
             boolean fails = call.operation() == FakeDisk.Operation.WRITE
-                    && call.path().startsWith(folder.resolve("data/chunks"));
+                    && call.path().startsWith(folder.resolve("data/chunks"))
+                    && FETCHED.matcher(call.path().getFileName().toString()).matches();
             begun[0] |= fails;
             return fails ? FakeDisk.Fault.ERROR : FakeDisk.Fault.NONE;
         });
