@@ -134,32 +134,36 @@ final class LogLoad {
         cluster.seek(out, name, Seek.offset(first));
         PortReader reader = Tidelock.connect().reader(out, name);
         long[] next = {first};
+        byte[] expected = new byte[ITEM_BYTES];
         Waits takes = new Waits(items, take -> {
-            check(take.item().bytes(), next[0]++);
+            check(take.item().bytes(), next[0]++, expected);
             reader.acknowledge(take);
         });
         reader.subscribe(takes);
         return takes;
     }
 
-    private static void check(ByteString taken, long offset) {
-        int end = taken.size() - 1;
+    private static void check(ByteString taken, long offset, byte[] expected) {
+        int from = taken.size() - 1 - ITEM_BYTES;
+        write(offset, expected);
         if (!taken.startsWith(ByteString.copyFromUtf8("{\"offset\":" + offset + ","))
-                || !taken.substring(end - ITEM_BYTES, end)
-                        .asReadOnlyByteBuffer()
-                        .equals(item(offset).asReadOnlyByteBuffer())) {
+                || !taken.asReadOnlyByteBuffer().slice(from, ITEM_BYTES).equals(ByteBuffer.wrap(expected))) {
             fail("the item at offset " + offset + " is not what was put");
         }
     }
 
-    /** A JSON string. No two are equal. */
     private static ByteString item(long offset) {
-        int from = (int) (offset * 1031 % NOISE_BYTES);
-        byte[] bytes = Arrays.copyOfRange(NOISE, from, from + ITEM_BYTES);
+        byte[] bytes = new byte[ITEM_BYTES];
+        write(offset, bytes);
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** A JSON string. No two are equal. */
+    private static void write(long offset, byte[] bytes) {
+        System.arraycopy(NOISE, (int) (offset * 1031 % NOISE_BYTES), bytes, 0, ITEM_BYTES);
         ByteBuffer.wrap(bytes, 1, NUMBER_BYTES).put(Long.toString(offset).getBytes(StandardCharsets.US_ASCII));
         bytes[0] = '"';
         bytes[ITEM_BYTES - 1] = '"';
-        return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
     private static void fail(String problem) {
