@@ -685,6 +685,7 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 |---|---|---|
 | `LogTest.itKeepsAsManyFilesAsItFilledSinceTheLastSnapshot` | The second release cut the log to 17 files. | [The rule has changed](reusing-files.md). Under a new name it demands the same 17 files after repeated trims, and that neither a release nor the first trim deletes any. |
 | `StorageFaultsTest` | All snapshots had about one length. | Their lengths vary, so that old bytes would show. |
+| `recorded_takes_fill_disk --way limit` | It demanded that takes stop at twice `--max-bytes`, by an unclear sentence of the manual. | The interface promises that takes go on at that limit, so it demands that they pass it. The checks of the disk and the neighbour are unchanged. |
 
 ## Ballots, meshes and pools
 

@@ -5,5 +5,5 @@ A model that tested the commands found it. `faults/isolation/recorded_takes_fill
 
 **Cause.** A history's limits closed only put ports, on the assumption that each item is taken a bounded number of times. A log's and a variable's are not.
 
-**Fix.** Take ports close at a ceiling, on all of the connector's shards: when the history alone has twice `--max-bytes` and 8 MiB, or a disk allows a buffer under 16 MiB. Buffers do not count towards it, since takes relieve those.
+**Fix.** Take ports close on all of the connector's shards once a disk with its history allows a buffer under 16 MiB. The first fix also closed them at twice `--max-bytes`, but takes are promised to go on at that limit, and a log with many subscribers could not have been drained.
 `TinyLimitsTest` has it with a variable, also across a cut.

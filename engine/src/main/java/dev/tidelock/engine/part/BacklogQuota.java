@@ -177,13 +177,10 @@ public final class BacklogQuota {
     }
 
     /**
-     * Why the takes of a connector that records its steps wait, or null. They may relieve it, so only the history's own size counts. But an
+     * Why the takes of a connector that records its steps wait, or null. They go on at the connector's own limit. But an
      * item can be taken again and again, as from a log or a variable, and is recorded each time.
      */
     public @Nullable StorageLimit limitOfTakes() {
-        if (historyBytes + othersHistoryBytes >= mostBytesForMoves) {
-            return StorageLimit.MAX_BYTES;
-        }
         return historyFillsShard() || othersHistoryFillsShard ? StorageLimit.DISK : null;
     }
 

@@ -315,15 +315,12 @@ class TinyLimitsTest {
 
     /** Whichever shard records the steps, the ports of both must close. The item fills a block, so it is stored each time. */
     @ParameterizedTest
-    @CsvSource({"false, in=0 m=0 a=0 b=0", "true, in=0 m=0 a=0 b=0", "false, in=0 m=0 a=0 b=1", "true, in=0 m=0 a=1 b=1"
-    })
-    void takesOfOneItemStopBeforeTheirHistoryFillsTheDisk(boolean byDisk, String placement) {
+    @ValueSource(strings = {"in=0 m=0 a=0 b=0", "in=0 m=0 a=0 b=1", "in=0 m=0 a=1 b=1"})
+    void takesOfOneItemStopBeforeTheirHistoryFillsTheDisk(String placement) {
         Settings recorded = Settings.DEFAULT.withHistory(new Recording(3_600_000, null));
         Limited shard = new Limited(
-                "(in, a, b) { variable(in, m) xrouter(m, r[1..2]) sync(r[1], a) sync(r[2], b) }",
-                placement,
-                byDisk ? recorded : recorded.withMaxBytes(1 << 20));
-        shard.diskBytes = byDisk ? 10 << 20 : UNLIMITED;
+                "(in, a, b) { variable(in, m) xrouter(m, r[1..2]) sync(r[1], a) sync(r[2], b) }", placement, recorded);
+        shard.diskBytes = 10 << 20;
         shard.cluster.open("in").put(item(0, 1_100_000));
         shard.pass(100, () -> {});
         List<Service> readers = List.of(shard.cluster.open("a"), shard.cluster.open("b"));
