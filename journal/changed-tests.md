@@ -700,3 +700,28 @@ The review above found one wait that promise 5 forbids, which has [been fixed](b
 | `MeshTrips` | Stricter. Where one or two fragments can decide for a request's ends, it allows six or sixteen round trips, of their routes alone. |
 | `BadResultsTest` | The case that was expected to fail must pass. |
 | `faults/harness/blocked.py` | It reads the new wording of `why`. |
+
+## A review of the last changes before 0.6.0
+
+This review is by a model that wrote none of these changes. It covers "The cluster simulator's audits", the sections from "A good copy that returns late" on, and the diffs of all tests since a94ddbcd.
+The verdicts come from reading, unless a run is named. `faults/guards.txt` lost no line, and no case went from `fixed` to another state.
+
+The listed changes are **as strict** or stricter, but for these:
+
+| Test | What it no longer catches |
+|---|---|
+| `change_reorders_streams` | A younger put that wins more than 0.9 s after the change, in up to four of five tries |
+| `low_passes_high_on_shared_port` | A receipt that comes late, since the take waits for it. In a run on a busy machine each came 80 ms before the take was due, so the window is the same. |
+| The guards that wait until all items have come | A delay of up to a minute. They guard against losses. |
+| Raft's `Rollbacks` | That four rolled-back copies of five serve until the fifth returns. That is a [proven limit](../docs/limits.md#proven-limits), and the stop afterwards is demanded. |
+| `Rebuild` | A failed write of a copy's own chunk beside a dead server. That wait is a known issue. |
+| `recorded_takes_fill_disk --way limit`, `TinyLimitsTest` | That `--max-bytes` bounds a history which only takes fill. Takes are promised to go on. |
+
+The rest of `verify`'s changes since 44745ba7 have now been read too: its models, its search and the reference. They are as strict for the channels that existed. For the new ones they leave these gaps:
+
+| In | Gap |
+|---|---|
+| `KeyHomes` | Where a connector has a `cancel` or a `remove`, a bare string or number at any port counts as its own key. It is not judged at all without `--key`, or beside a pool whose id is not the key. |
+| `Context.olderItem` | A rack's order is judged only against steps with the same wires and no loss. The reference has the whole rule. |
+| `KeyedPorts` | Racks and cancellable buffers get only the search, and not the quick checks. |
+| `Failures` | Any item on its way to a pool's `add` may be a dead letter, whether or not its id is held. |
