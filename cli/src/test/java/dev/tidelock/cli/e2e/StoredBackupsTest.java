@@ -2,12 +2,9 @@ package dev.tidelock.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.cli.Installation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -15,16 +12,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Each sample is the backup that a release took in the first stage of faults/harness/mixed.py. Never replace one. */
 class StoredBackupsTest {
     static List<Path> samples() throws IOException {
-        try (Stream<Path> files = Files.list(Installation.home().resolve("cli/src/test/resources/backups"))) {
-            return files.sorted().toList();
-        }
+        return Samples.in("backups");
     }
 
     @ParameterizedTest
     @MethodSource("samples")
     void aReleasesBackupRestoresWhole(Path sample, @TempDir Path folder) throws IOException, InterruptedException {
-        Process tar = new ProcessBuilder("tar", "-C", folder.toString(), "-xJf", sample.toString()).start();
-        assertThat(tar.waitFor()).as("tar, which needs xz").isZero();
+        Samples.extract(sample, folder);
 
         try (TestCluster cluster = TestCluster.start(1)) {
             Cli cli = cluster.cli();

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tidelock.cli.Installation;
 import dev.tidelock.cli.e2e.TestCluster.Reply;
 import dev.tidelock.cli.local.Layout;
 import dev.tidelock.model.Json;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts three servers on the folders that each release left when it was killed. packaging/stored-sample makes the
@@ -36,9 +36,9 @@ class StoredSamplesTest {
 
     private static final List<String> SITES = List.of("a", "b", "c");
 
-    /** A repeat must have the same bytes, and the sample's values have a space after each colon. */
+    /** A repeat must have the same bytes, and the sample's values have a space after each colon and comma. */
     private static final ObjectWriter AS_SENT = Json.MAPPER.writer(new DefaultPrettyPrinter(
-                    Separators.createDefaultInstance().withObjectFieldValueSpacing(Separators.Spacing.AFTER))
+                    Separators.createDefaultInstance().withObjectFieldValueSpacing(Separators.Spacing.AFTER).withObjectEntrySpacing(Separators.Spacing.AFTER))
             .withObjectIndenter(null));
 
     private final List<Outcome> kept = new ArrayList<>();
@@ -87,9 +87,7 @@ class StoredSamplesTest {
     }
 
     static List<Path> samples() throws IOException {
-        try (Stream<Path> files = Files.list(Installation.home().resolve("cli/src/test/resources/stored"))) {
-            return files.sorted().toList();
-        }
+        return Samples.in("stored");
     }
 
     @ParameterizedTest
@@ -98,10 +96,7 @@ class StoredSamplesTest {
     void aReleasesDataOpensWhole(Path sample) throws IOException, InterruptedException {
         try (TestCluster started = TestCluster.adopt(Layout.onFreePorts(3), directory -> unpack(sample, directory))) {
             cluster = started;
-            for (String line : Files.readAllLines(file("outcomes.jsonl"))) {
-                kept.add(Json.MAPPER.readValue(line, Outcome.class));
-            }
-            assertThat(kept).hasSizeGreaterThan(250);
+            readOutcomes();
             for (String kind : List.of("plain-ab", "plain-ba", "copied-ab", "copied-ba")) {
                 theDecidedRoundCompletes("decided-" + kind);
                 theOpenRoundNeverHappened("open-" + kind);
@@ -123,6 +118,9 @@ class StoredSamplesTest {
             if (Files.exists(file("depot.treo"))) {
                 theDepotGoesOn();
             }
+            if (Files.exists(file("harbour.treo"))) {
+                theHarbourGoesOn();
+            }
             for (String phase : PHASES) {
                 deploy("gone-" + phase, "queue.treo");
             }
@@ -141,9 +139,36 @@ class StoredSamplesTest {
         }
     }
 
+    /** From 0.6.0 on, a sample has a backup from the end of its second phase. */
+    @ParameterizedTest
+    @Execution(ExecutionMode.CONCURRENT)
+    @ValueSource(strings = "0.6.0")
+    void itsBackupRestoresWhole(String release) throws IOException, InterruptedException {
+        try (TestCluster started = TestCluster.start(3)) {
+            cluster = started;
+            Samples.extract(Samples.of("stored", release), cluster.directory(), "backup", "outcomes.jsonl");
+            cluster.cli().ok("restore", file("backup"));
+            readOutcomes();
+            kept.removeIf(each -> each.request().path("port").asText().matches("(decided|open)-.*"));
+
+            everythingIsThere();
+            for (Yard yard : Yard.all()) {
+                giveUpEverything(yard);
+            }
+            theDepotGoesOn();
+            theHarbourGoesOn();
+        }
+    }
+
+    private void readOutcomes() throws IOException {
+        for (String line : Files.readAllLines(file("outcomes.jsonl"))) {
+            kept.add(Json.MAPPER.readValue(line, Outcome.class));
+        }
+        assertThat(kept).hasSizeGreaterThan(250);
+    }
+
     private static void unpack(Path sample, Path directory) throws IOException, InterruptedException {
-        Process tar = new ProcessBuilder("tar", "-C", directory.toString(), "-xJf", sample.toString()).start();
-        assertThat(tar.waitFor()).as("tar, which needs xz").isZero();
+        Samples.extract(sample, directory);
         Path stored = directory.resolve("tidelock-data");
         assertThat(new Cli().run("up", "--dir", stored, "--servers", 1).exits(2).err())
                 .as("what up finds in the release's layout.json")
@@ -272,6 +297,70 @@ class StoredSamplesTest {
         }
     }
 
+    /** From 0.6.0 on, a sample has what needs level 3, made in each phase and used in it and any later one. */
+    private void theHarbourGoesOn() throws IOException, InterruptedException {
+        for (String made : PHASES) {
+            List<String> phases = PHASES.subList(PHASES.indexOf(made), PHASES.size());
+            String harbour = "harbour-" + made;
+            for (String phase : phases) {
+                JsonNode history = cluster.cli().ok("history", harbour, "--key", phase, "--json").json();
+                assertThat(history.findValuesAsText("port")).containsExactly(harbour + "/news", harbour + "/news");
+            }
+            theLogGoesOn(harbour + "/topic", phases);
+            for (String phase : phases) {
+                JsonNode letter = complete("take", next(harbour + "/reply", "old")).path("value");
+                assertThat(letter.path("value").asText()).isEqualTo(phase);
+
+                complete("put", next(harbour + "/request").set("value", id("free " + phase)));
+                assertThat(take(harbour + "/booked")).isEqualTo(id("free " + phase));
+                complete("put", next(harbour + "/berth").set("value", id("wanted " + phase)));
+                assertThat(take(harbour + "/booked")).isEqualTo(id("wanted " + phase));
+
+                complete("put", next(harbour + "/cancel").put("value", phase));
+                for (int buffer = 1; buffer <= 3; buffer++) {
+                    assertThat(take(harbour + "/cancelled[" + buffer + "]").path("items"))
+                            .map(JsonNode::asText)
+                            .containsExactly(phase);
+                }
+            }
+            thePartitionsGoOn("lanes-" + made, phases);
+        }
+    }
+
+    /** In each phase the log got two items, and `old` took one. `picky` has only sought, with a filter. */
+    private void theLogGoesOn(String topic, List<String> phases) throws IOException, InterruptedException {
+        for (int offset = 0; offset < 2 * phases.size(); offset++) {
+            JsonNode item = take(topic);
+            assertThat(item.path("offset").asInt(-1)).isEqualTo(offset);
+            assertThat(item.path("value")).isEqualTo(id(phases.get(offset / 2)).put("n", 1 + offset % 2));
+        }
+        ObjectNode onward = request(topic, "old", phases.size() + 1);
+        assertThat(complete("take", onward).at("/value/offset").asInt()).isEqualTo(phases.size());
+        assertThat(cluster.cli().ok("take", topic, "--client=picky").json().path("offset").asInt())
+                .isOne();
+    }
+
+    private void thePartitionsGoOn(String lanes, List<String> phases) throws IOException, InterruptedException {
+        List<String> keys = List.of("1", "crane-7");
+        for (int index = 0; index < keys.size(); index++) {
+            ObjectNode item = id(keys.get(index));
+            assertThat(call("put", request(lanes + "/in", "astray", 1).set("value", item))
+                            .body()
+                            .path("port")
+                            .asText())
+                    .isEqualTo(lanes + "@" + index + "/in");
+            givesOnly(
+                    lanes + "@" + index + "/out",
+                    phases.stream()
+                            .map(phase -> item.put("phase", phase).toString())
+                            .toList());
+        }
+    }
+
+    private static ObjectNode id(String id) {
+        return Json.MAPPER.createObjectNode().put("id", id);
+    }
+
     private void givesOnly(String port, List<String> items) throws IOException, InterruptedException {
         for (String item : items) {
             JsonNode value = take(port);
@@ -310,7 +399,11 @@ class StoredSamplesTest {
     }
 
     private ObjectNode next(String port) {
-        return request(port, "new", seqs.merge(port, 1, Integer::sum));
+        return next(port, "new");
+    }
+
+    private ObjectNode next(String port, String client) {
+        return request(port, client, seqs.merge(port, 1, Integer::sum));
     }
 
     private static ObjectNode request(String port, String client, int seq) {
