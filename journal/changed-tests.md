@@ -674,6 +674,7 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 | `bad_result_fails_other_jobs`, `silent_worker_uses_up_tries`, `stopped_writer_skips_records`, `reopened_writer_reuses_seq` | That all items had come by a fixed time or pause | They go on until all have, for 20 to 60 s. A delay of that length no longer fails them; a lost or failed item does. |
 | `shut_transformer_condemns_items`, `late_resume_ends_session` | Timeouts of 1.5 s and 1 s on requests that must succeed | 10 s and 30 s. The request that is given up keeps its 1 s. |
 | `BalancingTest` | That new servers start and get work within one load of 54 s. On busy cores they joined after 32 s, and the load ended first. | The load is repeated until they have their share. Each run must be clean. |
+| `max_bytes_holds_writers` | That `status` names the limit 3 s after a restart, when a lead may be on its way back. With `--split` it once did not, and `why` did a moment later. | It waits up to 20 s for both. |
 | `erased_worker_repeats_report` | Counting the word "leased" in `inspect`, whose summary now has it too | It counts the jobs' states. |
 | `failover_shuts_sessions_out` in Python and TypeScript | Idle readers, which now give their streams up and so are never turned away | Each reader takes, as Java's did. |
 

@@ -26,8 +26,10 @@ def case() -> Verdict:
         time.sleep(3)
         if not 45 <= (held := queue.megabytes()) <= 60:
             return False, f"it holds {held} MB"
-        say(*(texts := queue.explanations()))
-        if not all("--max-bytes" in text for text in texts):
+        # The lead may be on its way back, and a new leader of a half knows the limit once it has heard from the other.
+        is_named = until(lambda: all("--max-bytes" in text for text in queue.explanations()), 20)
+        say(*queue.explanations())
+        if not is_named:
             return False, "status or why does not name the limit"
         LongQueue(c, name="other").fill(100)
         queue.deploy("--max-bytes", "100MB", "--yes")

@@ -27,7 +27,8 @@ class StoredMeshTest {
         Layout layout = Layout.onFreePorts(SIZE).foundedWith(SIZE);
         try (TestCluster cluster = TestCluster.adopt(layout, directory -> unpack(sample, directory))) {
             cluster.awaitHealthy();
-            assertThat(cluster.status().shards()).allMatch(shard -> shard.copies().size() == SIZE);
+            assertThat(cluster.status().shards())
+                    .allMatch(shard -> shard.copies().size() == SIZE);
             theRingGoesOn(cluster);
             await("bids, which only a mesh makes").atMost(Cli.PATIENCE).until(() -> bids(cluster) > 0);
         }
@@ -62,8 +63,10 @@ class StoredMeshTest {
         Cli cli = cluster.cli();
         IntStream.range(0, SIZE).forEach(index -> cli.ok("put", "ring/in[" + index + "]", item("new", index)));
         for (int store = 0; store < SIZE; store++) {
-            List<Integer> writers = Stream.of(store, (store + SIZE - 1) % SIZE).sorted().toList();
-            assertThat(cli.ok("take", "ring/out[" + store + "]", "--count=4", "--timeout=1m").lines())
+            List<Integer> writers =
+                    Stream.of(store, (store + SIZE - 1) % SIZE).sorted().toList();
+            assertThat(cli.ok("take", "ring/out[" + store + "]", "--count=4", "--timeout=1m")
+                            .lines())
                     .containsExactlyElementsOf(Stream.of("old", "new")
                             .flatMap(age -> writers.stream().map(writer -> item(age, writer)))
                             .toList());

@@ -37,9 +37,11 @@ class StoredSamplesTest {
     private static final List<String> SITES = List.of("a", "b", "c");
 
     /** A repeat must have the same bytes, and the sample's values have a space after each colon and comma. */
-    private static final ObjectWriter AS_SENT = Json.MAPPER.writer(new DefaultPrettyPrinter(
-                    Separators.createDefaultInstance().withObjectFieldValueSpacing(Separators.Spacing.AFTER).withObjectEntrySpacing(Separators.Spacing.AFTER))
-            .withObjectIndenter(null));
+    private static final ObjectWriter AS_SENT =
+            Json.MAPPER.writer(new DefaultPrettyPrinter(Separators.createDefaultInstance()
+                            .withObjectFieldValueSpacing(Separators.Spacing.AFTER)
+                            .withObjectEntrySpacing(Separators.Spacing.AFTER))
+                    .withObjectIndenter(null));
 
     private final List<Outcome> kept = new ArrayList<>();
     private final Map<String, Integer> seqs = new HashMap<>();
@@ -303,12 +305,15 @@ class StoredSamplesTest {
             List<String> phases = PHASES.subList(PHASES.indexOf(made), PHASES.size());
             String harbour = "harbour-" + made;
             for (String phase : phases) {
-                JsonNode history = cluster.cli().ok("history", harbour, "--key", phase, "--json").json();
+                JsonNode history = cluster.cli()
+                        .ok("history", harbour, "--key", phase, "--json")
+                        .json();
                 assertThat(history.findValuesAsText("port")).containsExactly(harbour + "/news", harbour + "/news");
             }
             theLogGoesOn(harbour + "/topic", phases);
             for (String phase : phases) {
-                JsonNode letter = complete("take", next(harbour + "/reply", "old")).path("value");
+                JsonNode letter =
+                        complete("take", next(harbour + "/reply", "old")).path("value");
                 assertThat(letter.path("value").asText()).isEqualTo(phase);
 
                 complete("put", next(harbour + "/request").set("value", id("free " + phase)));
@@ -336,7 +341,11 @@ class StoredSamplesTest {
         }
         ObjectNode onward = request(topic, "old", phases.size() + 1);
         assertThat(complete("take", onward).at("/value/offset").asInt()).isEqualTo(phases.size());
-        assertThat(cluster.cli().ok("take", topic, "--client=picky").json().path("offset").asInt())
+        assertThat(cluster.cli()
+                        .ok("take", topic, "--client=picky")
+                        .json()
+                        .path("offset")
+                        .asInt())
                 .isOne();
     }
 
