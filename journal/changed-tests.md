@@ -665,7 +665,7 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 |---|---|---|
 | `covered_sector_damaged` | That draw, and files' times | After a snapshot at an edge, a quiet copy's compaction shifts the phase by half a file. Indexes show that the snapshot covers the damage. |
 | Every fault script, and the console's tests | That no neighbour took their ports while their servers were stopped. `up --port 0` reserves only while it runs. | They hold their ports to the end. |
-| `failover_erases_waiting_take` | That a commit takes under 0.12 s | It asks for the receipt at that time. Without one it begins again, and fails after five misses, as it would each time with the old bug. |
+| `failover_erases_waiting_take` | That a commit takes under 0.12 s | It waits for the receipt, which must come while the earlier step is still under way. Otherwise it begins again, and fails after five misses, as it would each time with the old bug. |
 | `change_reorders_streams` | That the library is back within the change's 1 s | It begins again if the younger put won only after that second. An earlier win still fails at once, and so do five late ones. |
 | `failover_cuts_repeat_short`, `sigterm_leaves_stream_unwarned`, `refused_move_has_moved`, `late_undeploy_drops_items` | Hitting a window | A miss, which was no verdict, now begins again. |
 | `shared_edit_parts_partners` | A deploy in under 9 s | The join waits 20 s, and a miss begins again. |
