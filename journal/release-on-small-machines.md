@@ -93,3 +93,8 @@ The made-up requests that warm a server ran meanwhile. They now wait, and covere
 | 80 with eight cores | Healthy after 52 s. Deploying Quaymark took 150 s, and then it held 60,000. |
 
 Each deploy took a second of the catalog's leader. By reading, the check of memory summed all shards for each server; it is linear now, and was not timed again.
+
+## A thousand shards with 0.6.0
+
+**Question.** The catalog now travels as deltas, and a deploy no longer costs in proportion to the cluster. No more than 160 servers have run that. Do 1,000 still form a cluster, hold Quaymark and ride out a dead machine,
+and what became of the 150 s for deploying? It takes the same 80 eight-core machines, since smaller ones cannot run that many servers.
