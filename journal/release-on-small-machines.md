@@ -98,3 +98,11 @@ Each deploy took a second of the catalog's leader. By reading, the check of memo
 
 **Question.** The catalog now travels as deltas, and a deploy no longer costs in proportion to the cluster. No more than 160 servers have run that. Do 1,000 still form a cluster, hold Quaymark and ride out a dead machine,
 and what became of the 150 s for deploying? It takes the same 80 eight-core machines, since smaller ones cannot run that many servers.
+
+**They do.** At c7cc61b0 the cluster was healthy 69 s after its servers were started, and Quaymark was deployed in 10 to 13 s. At 60,000 for 80 s the p50 was 22 and the p99 97, with no violation.
+The machine of the hottest `manifest` was killed 25 s in, and the longest wait then was about 800. The rate was not held, since the worst client's p99 was 549.
+The longest wait of all, 1,114, came 40 s later, when another machine's disk and links stalled and its servers gave up their leads. Release 0.4.0 had a p99 of 58, on other hosts and with three times the load machines.
+
+## Release 0.6.0 on 80 machines
+
+**Question.** The manual's held rate and its power cut are from 0.4.0. What does this release hold for ten minutes, with and without partitions, now that files are written over and ballots end with their step? And what do faults cost it?
