@@ -156,6 +156,10 @@ final class Gate {
         }
     }
 
+    boolean isDisputed() {
+        return disputed;
+    }
+
     void noteDispute() {
         if (!disputed) {
             disputed = true;

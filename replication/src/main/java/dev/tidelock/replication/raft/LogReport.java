@@ -6,7 +6,8 @@ import java.util.Map;
 /**
  * What a running copy's log holds, for those who tell an operator what may have been lost.
  *
- * @param intact whether nothing shows that it was emptied, damaged or put back. A disk that was rolled back shows nothing.
+ * @param intact whether nothing shows that it was emptied, damaged or put back. A disk that was rolled back shows nothing, unless
+ *     another copy has objected.
  */
 public record LogReport(History history, Members members, boolean intact) {
     /** Whether it has all that the other history knows to be committed. */

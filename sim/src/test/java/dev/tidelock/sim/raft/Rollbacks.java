@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Goes past the one bad disk that a group must survive. Round after round, any of its copies get empty, earlier or foreign
@@ -148,6 +149,12 @@ final class Rollbacks {
         members.stream().filter(server -> !server.equals(good)).forEach(Server::start);
         world.clock.runFor(LASTING_NANOS);
         NO_SILENT_LOSS.require(group.copies().stream().noneMatch(Copy::leads), "it forgets its stop: %s", group);
+        var reports = group.copies().stream().map(copy -> copy.replica.reportLog()).toList();
+        group.await("gives no report", () -> reports.stream().allMatch(CompletableFuture::isDone));
+        NO_SILENT_LOSS.require(
+                reports.stream().noneMatch(report -> report.join().intact()),
+                "`recover` would say that nothing is lost: %s",
+                group);
         world.note("stop outlasts its witness", good);
         good.start();
         group.await("does not stop again", () -> stop().isPresent());
