@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,25 +48,31 @@ final class Drill {
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
     private static final String NAME = "drill";
 
-    /** The compiler leaves out what it has not seen, so this has choices, cuts and buffers of each kind. */
+    /** The compiler leaves out what it has not seen, so this has choices and buffers of each kind, and cuts on both sides of a step. */
     private static final String TREO = """
             import reo.fifo; import reo.fifo1; import reo.filter; import reo.sync; import reo.xrouter;
             screen(a, b) { filter<"value.number > 4">(a, b) filter<"value.number <= 4">(a, b) }
-            drill(in, out, too, kept, near, beside, far, sent, job, left, right) {
+            drill(in, out, too, kept, near, beside, far, farther, sent, job, left, right,
+                  here, there[1..2], yonder[1..2], merged) {
               screen(in, hub) sync(hub, out) sync(hub, too) fifo<1024>(hub, kept)
-              screen(near, fork) sync(fork, beside) sync(fork, far) fifo<1024>(fork, sent)
+              screen(near, fork) sync(fork, beside) sync(fork, far) sync(fork, farther) fifo<1024>(fork, sent)
               fifo<64>(job, queue) xrouter(queue, one, two) fifo1(one, on) fifo1(on, left) fifo1(two, right)
+              { screen(there[i], thereGate) sync(yonder[i], yonderGate) | i : <1..2> }
+              screen(here, meeting) sync(thereGate, meeting) sync(yonderGate, meeting) sync(meeting, merged)
             }""";
 
-    private static final List<PlacementRule> PLACEMENT = List.of(
-            new PlacementRule("near", "a", null, false),
-            new PlacementRule("beside", "a", null, false),
-            new PlacementRule("far", "b", null, false),
-            new PlacementRule("sent", "b", null, false));
-    private static final List<String> INPUTS = List.of("in", "near", "near", "job");
-    private static final List<String> OUTPUTS = List.of("out", "too", "kept", "beside", "far", "sent", "left", "right");
-    private static final int ROUNDS = 300;
-    private static final int ROUNDS_PER_FAILOVER = 13;
+    private static final List<PlacementRule> PLACEMENT = Stream.of(
+                    at("a", "near", "beside", "here", "meeting", "merged"),
+                    at("b", "far", "sent", "there*"),
+                    at("c", "farther", "yonder*"))
+            .flatMap(rules -> rules)
+            .toList();
+    private static final List<String> INPUTS =
+            List.of("in", "near", "near", "job", "here", "there[1]", "there[2]", "yonder[1]");
+    private static final List<String> OUTPUTS =
+            List.of("out", "too", "kept", "beside", "far", "farther", "sent", "left", "right", "merged");
+    private static final int ROUNDS = 200;
+    private static final int ROUNDS_PER_FAILOVER = 9;
     private static final int LARGEST_BATCH = 48;
 
     /** Each writer's puts in some of the failovers. So many take the ways that a busy shard's repeats do. */
@@ -89,6 +96,10 @@ final class Drill {
         this.self = self;
         this.network = network;
         this.admin = admin;
+    }
+
+    private static Stream<PlacementRule> at(String site, String... nodes) {
+        return Stream.of(nodes).map(each -> new PlacementRule(each, site, null, false));
     }
 
     /** Takes a few seconds, and returns how many items went through. A failure only leaves the server cold. */
