@@ -24,6 +24,8 @@
 
 One disk of five that goes back, block by block, to a history that was given up now stops its shard too. It looks the same. Three copies stop for it only if they have no leader.
 
+**Left.** A replaced copy's server may restart in the second or two between hearing of that and its report. It then no longer knows when it was a member. If the shard has ever been recovered, the copy passes for one that was given up, and is only reported.
+
 ## What no server can know
 
 In one run, all five lose power, and four start again with their disks. In the other, the five first acknowledge a put, and the four disks go back to before it. The four hear nothing of the fifth, and are in the same state.

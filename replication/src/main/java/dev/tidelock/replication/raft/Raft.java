@@ -587,7 +587,11 @@ public final class Raft {
         return new LogReport(
                 history(),
                 log.members(),
-                !putBack && !incomplete && !gate.isDisputed() && !hollow.lacksChunks() && !history().isEmpty());
+                !putBack
+                        && !incomplete
+                        && !gate.isDisputed()
+                        && !hollow.lacksChunks()
+                        && !history().isEmpty());
     }
 
     String votedFor() {

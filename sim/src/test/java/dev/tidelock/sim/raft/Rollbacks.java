@@ -149,7 +149,8 @@ final class Rollbacks {
         members.stream().filter(server -> !server.equals(good)).forEach(Server::start);
         world.clock.runFor(LASTING_NANOS);
         NO_SILENT_LOSS.require(group.copies().stream().noneMatch(Copy::leads), "it forgets its stop: %s", group);
-        var reports = group.copies().stream().map(copy -> copy.replica.reportLog()).toList();
+        var reports =
+                group.copies().stream().map(copy -> copy.replica.reportLog()).toList();
         group.await("gives no report", () -> reports.stream().allMatch(CompletableFuture::isDone));
         NO_SILENT_LOSS.require(
                 reports.stream().noneMatch(report -> report.join().intact()),

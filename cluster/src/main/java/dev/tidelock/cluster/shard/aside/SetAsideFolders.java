@@ -126,11 +126,13 @@ public final class SetAsideFolders {
     /** Three copies never start without the third, and a catalog that was rolled back is stopped by the servers' views. */
     private @Nullable Claim claim(int shard, History log, Catalog catalog) {
         Catalog member = memberIn.get(shard);
-        return member != null
-                        && shard != Shard.CATALOG
-                        && Members.of(member.copies(shard)).isWide()
-                ? new Claim(log, catalog.history().lastSharedWith(member))
-                : null;
+        if (shard == Shard.CATALOG
+                || !Members.of((member == null ? catalog : member).copies(shard))
+                        .isWide()) {
+            return null;
+        }
+        // After a restart, no view may say when it was a member. Any recovery may then have come later.
+        return new Claim(log, member == null ? 1 : catalog.history().lastSharedWith(member));
     }
 
     /** Empty for the copy of an unrelated cluster, which holds nothing that this one acknowledged. */

@@ -325,17 +325,13 @@ public final class Copies implements ChunkHolders {
                 .map(Shard::id)
                 .toList();
         hasLeftovers = false;
-        for (int shard : moved) {
+        // All at once, since each may wait for a silent server.
+        List<ReplacedCopy.Fate> fates = context.calls().all(moved, shard -> fate(shard, catalog, comparison));
+        for (int i = 0; i < moved.size(); i++) {
+            int shard = moved.get(i);
             Copy copy = running.remove(shard);
             failed.remove(shard);
-            long assigned = assignedAt.getOrDefault(shard, 0L);
-            History history = catalog.history();
-            // A copy that `recover` gave up may have records that no other has.
-            ReplacedCopy.Fate fate =
-                    assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)
-                            ? new ReplacedCopy(self, folder, shard, copy).fate(catalog, comparison)
-                            : ReplacedCopy.Fate.KEEP;
-            switch (fate) {
+            switch (fates.get(i)) {
                 case DELETE -> destroy(shard, catalog);
                 case KEEP -> {
                     assignedAt.remove(shard);
@@ -347,6 +343,15 @@ public final class Copies implements ChunkHolders {
                 }
             }
         }
+    }
+
+    private ReplacedCopy.Fate fate(int shard, Catalog catalog, ReplacedCopy.Comparison comparison) {
+        long assigned = assignedAt.getOrDefault(shard, 0L);
+        History history = catalog.history();
+        // A copy that `recover` gave up may have records that no other has.
+        return assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)
+                ? new ReplacedCopy(self, folder, shard, running.get(shard)).fate(catalog, comparison)
+                : ReplacedCopy.Fate.KEEP;
     }
 
     private void destroy(int shard, Catalog catalog) {

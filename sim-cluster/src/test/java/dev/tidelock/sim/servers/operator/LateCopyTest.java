@@ -20,9 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LateCopyTest {
     private static final long SECOND = 1000 * MILLISECOND;
 
-    @ParameterizedTest(name = "rolled back: {0}, replaced: {1}")
-    @CsvSource({"true,false", "true,true", "false,true"})
-    void theFifthCopyStopsTheShardIfItKnowsMore(boolean rolledBack, boolean replaced) {
+    @ParameterizedTest(name = "rolled back: {0}, replaced: {1}, no view lists it: {2}")
+    @CsvSource({"true,false,false", "true,true,false", "true,true,true", "false,true,false"})
+    void theFifthCopyStopsTheShardIfItKnowsMore(boolean rolledBack, boolean replaced, boolean unlisted) {
         Scenario.play(mix -> mix.copies == 5 && mix.servers == (replaced ? 6 : 5), stage -> {
             var audit = new Audit(stage, stage.tenants.getFirst());
             stage.tenants
@@ -52,6 +52,12 @@ class LateCopyTest {
             }
             backups.keySet().forEach(Machine::start);
             await(stage, id, shard -> shard.leader() != null && shard.copies().contains(late.id) != replaced);
+            if (unlisted) {
+                // As when it has saved the view that replaces it, and died before its report.
+                late.names(Machine.DATA).stream()
+                        .filter(file -> file.getFileName().toString().startsWith("catalog"))
+                        .forEach(file -> late.putBack(file, Map.of()));
+            }
             late.start();
             stage.world.sleep(5 * SECOND);
 
