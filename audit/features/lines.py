@@ -81,6 +81,7 @@ class Line:
     async def _restart(self, method: str, fields: Json) -> Reply:
         """Names the generation that it replaces, so that a late copy does nothing."""
         while True:
+            self._identity.pop("generation", None)
             known = await self._scene.must("resume", {**self._identity, "peek": True})
             self._identity["generation"] = known["generation"]
             reply = await self._scene.once(method, self._identity | fields, 5)

@@ -2,13 +2,18 @@
 """A call returns its reply, or else the deploy is refused as one that means something else in partitions.
 
 The connector has partitions by the writer's name. A service takes the requests and puts its own replies, which so go
-to the partition of the service's name. The caller's name belongs to the other."""
+to the partition of the service's name. The caller's name belongs to the other.
+With --way stamped the replies pass a stamp too, which proves who gave them."""
 
 from harness.cluster import Cluster, Verdict, background, options, run
 from harness.services import LANGUAGES, execute
 
 BODY = """(ask, request, answer, reply, unclaimed) {
   stamp(ask, asked) fifo<100>(asked, request) mailbox<"value.client", "1h", 100>(answer, reply, unclaimed)
+}"""
+STAMPED = """(ask, request, answer, reply, unclaimed) {
+  stamp(ask, asked) fifo<100>(asked, request) stamp(answer, signed) expect<"value.client == '1'">(signed, trusted)
+  transformer<"value.value">(trusted, bare) mailbox<"value.client", "1h", 100>(bare, reply, unclaimed)
 }"""
 # Of two partitions, the name `crane-7` belongs to 1, and the name `1` to 0.
 CALLERS = {
@@ -32,9 +37,10 @@ await cluster.close();
 
 
 def case() -> Verdict:
-    language = options(language=LANGUAGES).language
+    args = options(language=LANGUAGES, way=("plain", "stamped"))
+    language, body = args.language, STAMPED if args.way == "stamped" else BODY
     with Cluster(1) as c:
-        if (deployed := c.try_deploy("c", BODY, "--partitions", 2)).code == 1:
+        if (deployed := c.try_deploy("c", body, "--partitions", 2, parts="import reo.expect;")).code == 1:
             return True, deployed.last_line
         deployed.check()
         calling = background(lambda: execute(c, language, CALLERS[language]))
