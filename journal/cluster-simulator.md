@@ -82,7 +82,7 @@ The aim was 50,000 seeds from 100000. They ran in batches on a machine that othe
 | Build | Seeds | Failed |
 |---|--:|--:|
 | d0d370b7 | About 2,400 | 6 |
-| 19de7069 | Over 3,000 | 2 |
+| 19de7069 | 5,000 | 2 |
 
 | Cause | Seeds | Fault of | Fix |
 |---|---|---|---|

@@ -6,6 +6,8 @@
 
 **Fix.** `deploy` names that port as one that means something else in partitions. With `--key`, callers listen everywhere, and a reply that comes through a `jobs` follows its ticket.
 
-Having every caller listen in every partition would also work. But each would then hold up to 1,024 sessions, also where replies follow their tickets.
+The first rule missed a reply port that has a `stamp` too. Such a port now counts if another stamped one leads only elsewhere.
+
+Having every caller listen in every partition would also work. But each would then hold up to 1,024 sessions, and count towards the clients of every port, also where replies follow their tickets.
 
 **Tests.** `SeparabilityTest` and `faults/clients/caller_misses_reply_in_other_partition.py`.

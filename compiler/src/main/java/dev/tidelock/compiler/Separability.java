@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -69,26 +70,29 @@ public final class Separability {
         findKeyPorts();
     }
 
-    /** Without a key, a caller listens only in its name's partition, and a service's put goes to that of the service's name. */
+    /**
+     * Without a key, a caller listens only in its name's partition, and a service's put goes to that of the service's name. A stamped
+     * port is taken for a service's only beside another, whose requests do not go straight to a mailbox.
+     */
     private Stream<String> strayReplies() {
-        if (key != null
-                || connector.channels().stream().noneMatch(channel -> channel.primitive() instanceof Primitive.Stamp)) {
+        if (key != null) {
             return Stream.empty();
         }
-        ListMultimap<Integer, Integer> back = ArrayListMultimap.create();
-        connector.channels().stream()
-                .filter(channel -> !(channel.primitive() instanceof Primitive.Stamp
-                        || channel.primitive() instanceof Primitive.Jobs))
-                .forEach(channel -> channel.outputs().forEach(node -> back.putAll(node, channel.inputs())));
-        BitSet toMailboxes = reached(
-                back,
-                connector.channels().stream()
-                        .filter(channel -> channel.primitive() instanceof Primitive.Mailbox)
-                        .map(channel -> channel.inputs().getFirst()));
+        BitSet toMailboxes =
+                reached(Multimaps.invertFrom(onward, ArrayListMultimap.create()), firstInputs(Primitive.Mailbox.class));
+        Set<Integer> stamped = firstInputs(Primitive.Stamp.class).collect(Collectors.toSet());
+        boolean asksService = stamped.stream().anyMatch(node -> !toMailboxes.get(node));
         return ports(Operation.PUT)
                 .filter(port -> toMailboxes.get(port.node()))
+                .filter(port -> stamped.contains(port.node()) ? asksService : !stamped.isEmpty())
                 .map(port -> "replies that are put at " + port.name()
                         + " could miss their caller's partition, since without --key the service's name picks theirs");
+    }
+
+    private Stream<Integer> firstInputs(Class<? extends Primitive> kind) {
+        return connector.channels().stream()
+                .filter(channel -> kind.isInstance(channel.primitive()))
+                .map(channel -> channel.inputs().getFirst());
     }
 
     /** In words, the parts that would mean something else in partitions. */
@@ -148,23 +152,39 @@ public final class Separability {
         });
     }
 
-    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. A pool's id picks its partition only if it is the key. */
+    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. Of several buffers, the least certain counts. */
     private void findKeyPorts() {
         ListMultimap<Integer, Integer> back = ArrayListMultimap.create();
         connector.channels().stream()
                 .filter(channel -> alteredOutputs(channel).findAny().isEmpty())
                 .forEach(channel -> channel.outputs().forEach(node -> back.putAll(node, channel.inputs())));
-        BitSet toKeys = reached(back, connector.channels().stream().flatMap(Separability::keyInputs));
-        BitSet toStrayIds = reached(
-                back,
-                connector.channels().stream()
-                        .filter(channel -> channel.primitive() instanceof Primitive.Pool pool
-                                && (key == null || !key.equals(fieldRead(pool.key()))))
-                        .flatMap(Separability::keyInputs));
-        ports(Operation.PUT)
-                .filter(port -> toKeys.get(port.node()))
-                .forEach(port ->
-                        exceptions.put(port.name(), toStrayIds.get(port.node()) ? Routing.By.NAMED : Routing.By.ITEM));
+        ListMultimap<Routing.By, Integer> inputs = ArrayListMultimap.create();
+        for (Channel channel : connector.channels()) {
+            keyInputs(channel).forEach(node -> inputs.put(routeOfKeys(channel, back), node));
+        }
+        for (Routing.By by : List.of(Routing.By.ITEM, Routing.By.LIKELY_ITEM, Routing.By.NAMED)) {
+            BitSet toKeys = reached(back, inputs.get(by).stream());
+            ports(Operation.PUT)
+                    .filter(port -> toKeys.get(port.node()))
+                    .forEach(port -> exceptions.put(port.name(), by));
+        }
+    }
+
+    /**
+     * Whether the buffer's items lie in the partitions of its keys.
+     *
+     * @param back the ways on which items stay as they are, reversed
+     */
+    private Routing.By routeOfKeys(Channel channel, ListMultimap<Integer, Integer> back) {
+        Primitive.Keyed buffer = (Primitive.Keyed) channel.primitive();
+        List<Integer> inputs = channel.inputs().subList(0, buffer instanceof Primitive.Join join ? join.inputs() : 1);
+        if (key != null && key.equals(fieldRead(buffer.key()))) {
+            return inputs.stream().anyMatch(altered::get) ? Routing.By.LIKELY_ITEM : Routing.By.ITEM;
+        }
+        BitSet asPut = reached(back, inputs.stream());
+        return key == null || ports(Operation.PUT).anyMatch(port -> asPut.get(port.node()))
+                ? Routing.By.NAMED
+                : Routing.By.LIKELY_ITEM;
     }
 
     private static Stream<Integer> keyInputs(Channel channel) {

@@ -100,6 +100,12 @@ class SeparabilityTest {
                 + " jobs<\"\", \"1s\", 2, 9>(asked, work, result, answer, answer)" + mailbox;
 
         assertThat(of(direct, null).objections()).singleElement().asString().contains("put at answer");
+        String stamped =
+                direct.replace("(answer, reply, unclaimed) }", "(signed, reply, unclaimed) stamp(answer, signed) }");
+        assertThat(of(stamped, null).objections()).singleElement().asString().contains("put at answer");
+        assertThat(of("t(say, reply, unclaimed) { stamp(say, answer)" + mailbox, null)
+                        .objections())
+                .isEmpty();
         assertThat(of(direct, "id").objections()).isEmpty();
         assertThat(of(byTicket, null).objections()).isEmpty();
         assertThat(of("t(answer, reply, unclaimed) {" + mailbox, null).objections())
@@ -113,6 +119,22 @@ class SeparabilityTest {
                 of("t(add, remove, ask, got) { pool<\"value.id\", \"true\", 9>(add, remove, ask, got) }", key);
 
         assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("remove", by));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            sync(in, x)                                     | id       | ITEM
+            sync(in, x)                                     | terminal | NAMED
+            transformer<"{'id': value.box}">(in, x)         | box      | LIKELY_ITEM
+            transformer<"{'id': value.box}">(in, x)         | id       | LIKELY_ITEM
+            transformer<"{'id': value.box}">(in, x)         |          | NAMED
+            sync(in, x) transformer<"value.again">(in, x)   | terminal | NAMED
+            """)
+    void everyItemCanBeCancelled(String way, @Nullable String key, Routing.By by) {
+        Separability found = of(
+                "t(in, out, cancel, gone) { " + way + " cancellablebag<\"value.id\", 9>(x, out, cancel, gone) }", key);
+
+        assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("cancel", by));
     }
 
     private static Separability of(String text, @Nullable String key) {

@@ -22,7 +22,7 @@ final class KeyHomes {
     private final int count;
     private final boolean hasJobs;
 
-    /** One whose ids are not the keys. */
+    /** Whether such a buffer's keys are not those of the partitions. */
     private final boolean hasStrayIds;
 
     /** Whether an item may be a key itself, as at a {@code cancel}. */
@@ -38,8 +38,9 @@ final class KeyHomes {
                 .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
                         && keyed.takesKey(channel.inputs().size() - 1));
         hasStrayIds = connector.channels().stream()
-                .anyMatch(channel -> channel.primitive() instanceof Primitive.Pool pool
-                        && !pool.key().equals("value." + field));
+                .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
+                        && keyed.takesKey(channel.inputs().size() - 1)
+                        && !keyed.key().equals("value." + field));
         hasJobs = connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Jobs);
     }
 
@@ -50,7 +51,7 @@ final class KeyHomes {
         }
         Object whole = takesKeys && !item.opaque() ? KeyPath.WHOLE.key(item.array()) : null;
         if (whole != null && (path == null || hasStrayIds)) {
-            // Its port may go by the item or by the writer, and that of a pool's `remove` by neither.
+            // Its port may go by the item or by the writer, or by neither.
             return;
         }
         Object key =
