@@ -186,6 +186,28 @@ final class RackTest {
                 .isLessThanOrEqualTo(2L * out.taken.size());
     }
 
+    /** Expected to fail across the cut, as the known issues say. */
+    @Test
+    void soDoThoseWhoseFiltersLeadToNoReader() {
+        assertThat(sleepsOfPutsWithNoReader("")).isPositive();
+
+        long acrossCut = sleepsOfPutsWithNoReader("in=1 m=0 x=0 y=0");
+        assertThatThrownBy(() -> assertThat(acrossCut).isPositive()).isInstanceOf(AssertionError.class);
+    }
+
+    private static long sleepsOfPutsWithNoReader(String placement) {
+        Lockstep cluster = new Lockstep(
+                "(in, x, y) { sync(in, m) filter<\"value > 0\">(m, x) filter<\"value < 0\">(m, y) }", placement);
+        IntStream.range(0, 20).forEach(client -> cluster.open("in", "unfit" + client).put(Service.item(-1)));
+        Service reader = cluster.open("x");
+        reader.takeAll(100);
+        Service good = cluster.open("in");
+        cluster.run(100, () -> good.keepOpen(1, Service.item(1)));
+
+        assertThat(reader.taken).isNotEmpty();
+        return cluster.count("sleeps");
+    }
+
     @Test
     void aFarPutThatSleepsIsTriedAgainWhenAnotherTakesItsSeqAndAfterAFailover() {
         Lockstep cluster = new Lockstep(MATCHING, "ask=1 berth=0 truck=0 out=0");
