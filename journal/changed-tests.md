@@ -695,7 +695,7 @@ The review above found one wait that promise 5 forbids, which has [been fixed](b
 | Test | Change |
 |---|---|
 | `BallotsTest` | Three cases cast a ballot after a pause in their stream. They now renew the port's pledge first, and assert what they did. The case that was expected to fail must pass, for the stream's own client and after 20 ms in place of 60. |
-| `FilesTest.aPoolWhoseItemComesStraightBackGetsAWarning` | Such a connector is refused now, which `RackTest` checks. The random connectors have none. |
+| `FilesTest.aPoolWhoseItemComesStraightBackGetsAWarning` | Its way has a transformer. One that leaves the item unchanged is refused now, which `RackTest` checks, and the random connectors have none. |
 | `RackTest`'s sleeping puts | It also runs across cuts, where it gets 1,500 ms for its 100 steps. |
 | `Scenario.placeAtRandom` | It also drops a rule if placement refuses to part two bags. That was an error of the set-up, in 1 of 700 `racks` seeds. |
 | `MeshTrips` | Stricter. Where one or two fragments can decide for a request's ends, it allows six or sixteen round trips, of their routes alone. |

@@ -72,8 +72,17 @@ The shapes of `benchmarks/meshes`, in the simulator, have these medians in ms. S
 
 ## On real servers
 
-`benchmarks/meshes` runs the same three shapes with a server for each fragment, and 4 ms between any two. One run with 12 servers on four cores of a busy machine gave a fairness of 0.79 for the ring, 0.80 for the grid and 0.88 for the pairs.
-Its waits, of 85 to 266 ms, were those for the processors.
+`benchmarks/meshes` runs the same three shapes with a server for each fragment, and 4 ms between any two. All servers shared one machine of 32 cores. Each cell has medians in ms.
+
+| Servers on the machine | Ring | Grid | Pairs |
+|---|---|---|---|
+| 12, three runs at 5530b951 | 45; 41; 43 | 117; 97; 97 | 39; 33; 35 |
+| 36, in the same runs | 64; 44; 44 | 150; 133; 128 | 49; 46; 44 |
+| Three clusters of 12 at once, one run | 44; 44; 44 | 127; 125; 125 | 43; 42; 43 |
+| One of 36, one run | 40 | 119 | 43 |
+
+The first two rows miss the target, which is a quarter more at most, for the grid and mostly for the pairs. The guess was that a larger grid has more rivals, but its edges meet, and the simulator shows no growth.
+With as many servers on the machine for both sizes, 36 is no slower than 12. So the growth came from sharing the machine. Fairness was 0.72 to 0.93 throughout. Nothing has been run on 36 separate machines.
 
 ## Wrong guesses
 

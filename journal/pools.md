@@ -27,7 +27,7 @@ The second has two causes. A failed guard blamed all its inputs, so an unfit req
 The first draft compared steps with the same wires. It lets a young item pass an old one that a filter would send another way, so the reference uses sources. The history checker does use wires, since a history does not show which takes were missing.
 An order by declaration alone fails where one pool's item asks another that was declared earlier, and skipping pools whose requests differ can make a cycle of steps that rule each other out. So askers come first, and a pool may not ask itself.
 
-Nor may it feed itself within a step. The item is still held then, so it became a dead letter, as its own duplicate, and a warning was all that `check` gave. To let it in, the test for duplicates would have to wait until the search knows the whole step, in the reference and the history checker too. A `fifo` on the way does the same, so the deploy is refused.
+Nor may its item come back unchanged within a step. The item is still held then, so it became a dead letter, as its own duplicate, and a warning was all that `check` gave. To let it in, the test for duplicates would have to wait until the search knows the whole step, in the reference and the history checker too. A `fifo` on the way does the same, so the deploy is refused. A way that changes the item keeps the warning, since it may give a new id.
 
 ## Who is tried again, and when
 

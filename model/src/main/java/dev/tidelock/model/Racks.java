@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The bags and pools of a connector, which choose their items one after another. */
@@ -41,7 +42,7 @@ public final class Racks {
      * By channel, the place of a rack in the order of choosing, from 1, and otherwise 0. Bags come first, and then pools, each as they were
      * declared. A pool whose item can ask another comes before that one.
      *
-     * @throws IllegalArgumentException if a pool's item can come to that pool's {@code ask} or {@code add} in the same step
+     * @throws IllegalArgumentException if a pool's item can come to that pool's {@code ask}, or unchanged to its {@code add}, in the same step
      */
     public static int[] turns(Connector connector) {
         Racks racks = new Racks(connector);
@@ -53,13 +54,47 @@ public final class Racks {
         return racks.turns;
     }
 
-    /** It would still be held then, and so count as a duplicate of itself. */
+    /** One for each pool whose item can come back to it, changed, in the step that gives it. That works only if it gets a new id. */
+    public static List<String> warnings(Connector connector) {
+        Racks racks = new Racks(connector);
+        if (connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Pool)) {
+            racks.index();
+        }
+        return racks.poolsByOutput.values().stream()
+                .sorted()
+                .filter(pool -> racks.feeders(racks.add(pool)).anyMatch(pool::equals))
+                .map(
+                        pool -> racks.channels.get(pool).origin()
+                                + ": what this pool gives can reach its add in the same step, while it still holds that id; unless it gets a new id on the way, put a fifo between them")
+                .distinct()
+                .toList();
+    }
+
+    /** An item that comes back as it is would still be held, and so count as a duplicate of itself. */
     private void requireNoReturn(int pool) {
-        Channel channel = channels.get(pool);
-        if (feeders(channel.inputs().get(Primitive.Pool.ADD)).anyMatch(feeder -> feeder == pool)) {
-            throw new IllegalArgumentException(channel.origin()
+        if (upstream(add(pool), Racks::leavesUnchanged).containsAll(picker(pool).outputs())) {
+            throw new IllegalArgumentException(channels.get(pool).origin()
                     + ": what a pool gives cannot lead to its own add without a buffer between them, such as a fifo");
         }
+    }
+
+    private static boolean leavesUnchanged(Channel channel) {
+        return switch (channel.primitive()) {
+            case Primitive.Sync _,
+                    Primitive.Lossy _,
+                    Primitive.Filter _,
+                    Primitive.Router _,
+                    Primitive.PriorityMerger _ -> true;
+            default -> false;
+        };
+    }
+
+    private int add(int pool) {
+        return channels.get(pool).inputs().get(Primitive.Pool.ADD);
+    }
+
+    private Channel picker(int pool) {
+        return requireNonNull(readers.get(channels.get(pool).outputs().getFirst()));
     }
 
     /** It also numbers the bags. */
@@ -99,19 +134,27 @@ public final class Racks {
 
     /** The pools whose items can get to this one's {@code ask} within a step. */
     private IntStream askers(int pool) {
-        Channel picker = requireNonNull(readers.get(channels.get(pool).outputs().getFirst()));
-        return feeders(picker.inputs().get(Primitive.Pool.ASK));
+        return feeders(picker(pool).inputs().get(Primitive.Pool.ASK));
     }
 
     /** The pools whose items can get to that node within a step. */
     private IntStream feeders(int node) {
+        return upstream(node, _ -> true).stream()
+                .filter(poolsByOutput::containsKey)
+                .mapToInt(poolsByOutput::get);
+    }
+
+    /** The nodes whose items can get to that one within a step, through such channels. */
+    private Set<Integer> upstream(int node, Predicate<Channel> passes) {
         Set<Integer> reached = new HashSet<>(Set.of(node));
         Deque<Integer> open = new ArrayDeque<>(reached);
         while (!open.isEmpty()) {
             for (Channel writer : writers.getOrDefault(open.remove(), List.of())) {
-                writer.inputs().stream().filter(reached::add).forEach(open::add);
+                if (passes.test(writer)) {
+                    writer.inputs().stream().filter(reached::add).forEach(open::add);
+                }
             }
         }
-        return reached.stream().filter(poolsByOutput::containsKey).mapToInt(poolsByOutput::get);
+        return reached;
     }
 }

@@ -2,8 +2,10 @@ package dev.tidelock.treo;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.NearNames;
+import dev.tidelock.model.Racks;
 import dev.tidelock.treo.syntax.TreoParser.ConditionalContext;
 import dev.tidelock.treo.syntax.TreoParser.GroupContext;
 import dev.tidelock.treo.syntax.TreoParser.InlineContext;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Unfolds the main component into channels. */
@@ -43,7 +46,11 @@ final class Expander {
         } catch (Fault fault) {
             throw Loader.inLibrary(main.component.syntax().getStart()) ? fault.usedAt(main.use) : fault;
         }
-        return new Treo.Compiled(net.finish(main.boundary), marks.warnings());
+        Connector connector = net.finish(main.boundary);
+        return new Treo.Compiled(
+                connector,
+                Stream.concat(marks.warnings().stream(), Racks.warnings(connector).stream())
+                        .toList());
     }
 
     private void bindMain(Instance main, Map<String, String> params) {

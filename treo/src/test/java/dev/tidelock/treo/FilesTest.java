@@ -73,6 +73,23 @@ class FilesTest {
     }
 
     @Test
+    void aPoolWhoseItemComesStraightBackGetsAWarning() throws IOException {
+        String source = """
+                import reo.fifo1; import reo.pool; import reo.sync; import reo.transformer;
+                main(in, ask, got) { sync(in, add) %s(got, add) pool<"value", "true", 9>(add, never, ask, got) }""";
+
+        assertThat(Treo.compileWithWarnings(
+                                write("main.treo", source.formatted("transformer<\"value\">")), List.of(), Map.of())
+                        .warnings())
+                .singleElement()
+                .asString()
+                .contains("main.treo:2:", "put a fifo between them");
+        assertThat(Treo.compileWithWarnings(write("main.treo", source.formatted("fifo1")), List.of(), Map.of())
+                        .warnings())
+                .isEmpty();
+    }
+
+    @Test
     void aMarkThatContradictsItsChannelsGetsOneWarning() throws IOException {
         Path file = write("main.treo", """
                 import reo.fifo1;

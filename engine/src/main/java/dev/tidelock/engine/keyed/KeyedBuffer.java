@@ -320,15 +320,26 @@ public final class KeyedBuffer extends Region {
         }
     }
 
-    /** A bad result relies only on its input's room, which no work here takes away. A stream of them must not stop that work. */
     private boolean isReliedOn() {
         for (int end = 0; end < queues.size(); end++) {
-            if (queues.get(end).outer.reasons > 0
-                    && !(end < store.inputs() && kind.takesResults(end) && kind.room(end) > 0)) {
+            if (queues.get(end).outer.reasons > 0 && !isOnlyRoomForResults(end)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /**
+     * A bad result relies on its input's room, which no work here takes away, and a stream of them must not stop that work. But no lease
+     * may end inside a step that also takes from an output.
+     */
+    private boolean isOnlyRoomForResults(int end) {
+        Region region = queues.get(end).outer.region;
+        return end < store.inputs()
+                && kind.takesResults(end)
+                && kind.room(end) > 0
+                && queues.subList(store.inputs(), queues.size()).stream()
+                        .noneMatch(output -> output.outer.region.equals(region) && output.outer.uses > 0);
     }
 
     /** The ticks of all buffers on a shard fall together, so that they share a record. */

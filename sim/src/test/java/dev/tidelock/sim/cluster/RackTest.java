@@ -198,7 +198,8 @@ final class RackTest {
     private static long sleepsOfPutsWithNoReader(String placement) {
         Lockstep cluster = new Lockstep(
                 "(in, x, y) { sync(in, m) filter<\"value > 0\">(m, x) filter<\"value < 0\">(m, y) }", placement);
-        IntStream.range(0, 20).forEach(client -> cluster.open("in", "unfit" + client).put(Service.item(-1)));
+        IntStream.range(0, 20)
+                .forEach(client -> cluster.open("in", "unfit" + client).put(Service.item(-1)));
         Service reader = cluster.open("x");
         reader.takeAll(100);
         Service good = cluster.open("in");
@@ -362,6 +363,21 @@ final class RackTest {
         cluster.run(50);
 
         assertThat(reader.taken).containsExactly(Service.item(7), Service.item(7));
+    }
+
+    @Test
+    void orUnderANewId() {
+        Lockstep cluster = new Lockstep(
+                "(in, ask, out) { sync(in, add) sync(got, out) transformer<\"value + 1\">(got, add)"
+                        + " pool<\"value\", \"true\", 9>(add, never, ask, got) }",
+                "");
+        Service reader = cluster.open("out");
+        reader.takeAll(2);
+        cluster.open("in").put(Service.item(7));
+        cluster.open("ask").putAll(List.of(Service.item(1), Service.item(2)));
+        cluster.run(50);
+
+        assertThat(reader.taken).containsExactly(Service.item(7), Service.item(8));
     }
 
     @Test
