@@ -715,6 +715,8 @@ The listed changes are **as strict** or stricter, but for these:
 | `low_passes_high_on_shared_port` | A receipt that comes late, since the take waits for it. In a run on a busy machine each came 80 ms before the take was due, so the window is the same. |
 | The guards that wait until all items have come | A delay of up to a minute. They guard against losses. |
 | Raft's `Rollbacks` | That four rolled-back copies of five serve until the fifth returns. That is a [proven limit](../docs/limits.md#proven-limits), and the stop afterwards is demanded. |
+| `earlier_libraries_conform` | It excuses one test of 0.5.0's suite. A frozen worker with that library can now cost a job all its tries, as the changelog says. |
+| `max_bytes_holds_writers` | That `status` or `why` omits the limit for up to 20 s after a restart |
 | `Rebuild` | A failed write of a copy's own chunk beside a dead server. That wait is a known issue. |
 | `recorded_takes_fill_disk --way limit`, `TinyLimitsTest` | That `--max-bytes` bounds a history which only takes fill. Takes are promised to go on. |
 
