@@ -8,6 +8,8 @@
 
 The first rule missed a reply port that has a `stamp` too. Such a port now counts if another stamped one leads only elsewhere.
 
+A caller whose replies come from another connector listened there in the partition with its own one's index. It now listens in all of them.
+
 Having every caller listen in every partition would also work. But each would then hold up to 1,024 sessions, and count towards the clients of every port, also where replies follow their tickets.
 
 **Tests.** `SeparabilityTest` and `faults/clients/caller_misses_reply_in_other_partition.py`.

@@ -5,7 +5,7 @@ A pool was deployed with `--partitions 4 --key terminal --independent`. A put at
 An id tells the partition only if the pool's `id` is the key. Otherwise a put to `NAME/remove` is now turned away, and each partition accepts one that names it.
 To refuse the deploy was the other way, but `--independent` promises to accept a pool.
 
-A review by a model found the same hole at `cancel`, and that a transformer which only renames the key was now turned away too. Both ports now follow one rule.
-A routed put is turned away if some items reach the buffer as they were put, under another key. If all may have been altered, it goes by the item, and any named partition accepts one too.
+The same hole was at `cancel`, and behind a transformer that unwraps the items. Both ports now go by the item only where the buffer's key is shown to be the partitions'.
+That also turns away a put which would have gone right, as behind a transformer that only renames the key. Routing all such puts on trust was built, and missed silently in `cancel_misses_its_partition --way remove`.
 
 `remove_misses_its_partition` and `SeparabilityTest` show it.

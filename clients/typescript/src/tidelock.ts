@@ -37,7 +37,9 @@ export class Tidelock {
     settings.renumbers = true;
     const writer = new Writer(await this.#connection.open(ask, settings, true));
     try {
-      const partitions = writer.partitionCount > 1 ? writer.partitionIndexes : undefined;
+      // Another connector's partitions have nothing to do with the writer's.
+      const staysHome = writer.partitionCount > 1 && ask.split("/")[0] === reply.split("/")[0];
+      const partitions = staysHome ? writer.partitionIndexes : undefined;
       return new Caller(writer, await this.reader(reply, { client, partitions }), options);
     } catch (error) {
       await writer.close();

@@ -238,7 +238,9 @@ class Tidelock:
         options.renumbers = True
         writer = Writer(await self._open(ask, options, puts=True), asyncio.Future)
         try:
-            partitions = writer.partition_indexes if writer.partition_count > 1 else None
+            # Another connector's partitions have nothing to do with the writer's.
+            stays_home = writer.partition_count > 1 and ask.partition("/")[0] == reply.partition("/")[0]
+            partitions = writer.partition_indexes if stays_home else None
             reader = await self.reader(reply, client, partitions=partitions)
             return Caller(writer, reader, unawaited)
         except BaseException:

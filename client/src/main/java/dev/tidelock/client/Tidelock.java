@@ -132,9 +132,10 @@ public final class Tidelock implements AutoCloseable {
         SessionOptions options = SessionOptions.named(client);
         PortWriter writer = new PortWriter(open(ask, options, true, Terms.RENUMBERING));
         try {
-            PortReader reader = reader(
-                    reply,
-                    writer.isPartitioned() ? options.inPartitions(Set.copyOf(writer.partitionIndexes())) : options);
+            // Another connector's partitions have nothing to do with the writer's.
+            boolean staysHome = writer.isPartitioned() && reply.startsWith(ask.substring(0, ask.indexOf('/') + 1));
+            PortReader reader =
+                    reader(reply, staysHome ? options.inPartitions(Set.copyOf(writer.partitionIndexes())) : options);
             Caller caller = new Caller(writer, reader, executor(), unawaited);
             try {
                 caller.start();

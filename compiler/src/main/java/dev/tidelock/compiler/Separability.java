@@ -152,39 +152,38 @@ public final class Separability {
         });
     }
 
-    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. Of several buffers, the least certain counts. */
+    /** A port whose items reach a {@code cancel} or a {@code remove} as they are has keys for items. They pick its partition only where that is shown to be right. */
     private void findKeyPorts() {
         ListMultimap<Integer, Integer> back = ArrayListMultimap.create();
         connector.channels().stream()
                 .filter(channel -> alteredOutputs(channel).findAny().isEmpty())
                 .forEach(channel -> channel.outputs().forEach(node -> back.putAll(node, channel.inputs())));
-        ListMultimap<Routing.By, Integer> inputs = ArrayListMultimap.create();
-        for (Channel channel : connector.channels()) {
-            keyInputs(channel).forEach(node -> inputs.put(routeOfKeys(channel, back), node));
-        }
-        for (Routing.By by : List.of(Routing.By.ITEM, Routing.By.LIKELY_ITEM, Routing.By.NAMED)) {
-            BitSet toKeys = reached(back, inputs.get(by).stream());
-            ports(Operation.PUT)
-                    .filter(port -> toKeys.get(port.node()))
-                    .forEach(port -> exceptions.put(port.name(), by));
-        }
+        BitSet toKeys = reached(back, connector.channels().stream().flatMap(Separability::keyInputs));
+        BitSet toStrayKeys = reached(
+                back,
+                connector.channels().stream()
+                        .flatMap(channel -> keyInputs(channel).filter(_ -> !liesByKey(channel))));
+        ports(Operation.PUT)
+                .filter(port -> toKeys.get(port.node()))
+                .forEach(port ->
+                        exceptions.put(port.name(), toStrayKeys.get(port.node()) ? Routing.By.NAMED : Routing.By.ITEM));
     }
 
-    /**
-     * Whether the buffer's items lie in the partitions of its keys.
-     *
-     * @param back the ways on which items stay as they are, reversed
-     */
-    private Routing.By routeOfKeys(Channel channel, ListMultimap<Integer, Integer> back) {
+    /** Whether the buffer's items are shown to lie in the partitions of its keys. A pool gives its own as they came. */
+    private boolean liesByKey(Channel channel) {
         Primitive.Keyed buffer = (Primitive.Keyed) channel.primitive();
-        List<Integer> inputs = channel.inputs().subList(0, buffer instanceof Primitive.Join join ? join.inputs() : 1);
-        if (key != null && key.equals(fieldRead(buffer.key()))) {
-            return inputs.stream().anyMatch(altered::get) ? Routing.By.LIKELY_ITEM : Routing.By.ITEM;
-        }
-        BitSet asPut = reached(back, inputs.stream());
-        return key == null || ports(Operation.PUT).anyMatch(port -> asPut.get(port.node()))
-                ? Routing.By.NAMED
-                : Routing.By.LIKELY_ITEM;
+        BitSet changed = buffer instanceof Primitive.Pool
+                ? reached(
+                        onward,
+                        connector.channels().stream()
+                                .filter(other -> !other.equals(channel))
+                                .flatMap(Separability::alteredOutputs))
+                : altered;
+        return key != null
+                && key.equals(fieldRead(buffer.key()))
+                && channel.inputs().stream()
+                        .limit(buffer instanceof Primitive.Join join ? join.inputs() : 1)
+                        .noneMatch(changed::get);
     }
 
     private static Stream<Integer> keyInputs(Channel channel) {

@@ -125,8 +125,8 @@ class SeparabilityTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             sync(in, x)                                     | id       | ITEM
             sync(in, x)                                     | terminal | NAMED
-            transformer<"{'id': value.box}">(in, x)         | box      | LIKELY_ITEM
-            transformer<"{'id': value.box}">(in, x)         | id       | LIKELY_ITEM
+            transformer<"{'id': value.box}">(in, x)         | box      | NAMED
+            transformer<"{'id': value.box}">(in, x)         | id       | NAMED
             transformer<"{'id': value.box}">(in, x)         |          | NAMED
             sync(in, x) transformer<"value.again">(in, x)   | terminal | NAMED
             """)
@@ -135,6 +135,15 @@ class SeparabilityTest {
                 "t(in, out, cancel, gone) { " + way + " cancellablebag<\"value.id\", 9>(x, out, cancel, gone) }", key);
 
         assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("cancel", by));
+    }
+
+    @Test
+    void aResourceThatComesBackAsItWasStillLiesByItsId() {
+        Separability found = of(
+                "t(add, remove, ask) { sync(add, a) pool<\"value.id\", \"true\", 9>(a, remove, ask, got) delay<\"1s\", 9>(got, a) }",
+                "id");
+
+        assertThat(found.partitioning(4, 1).exceptions()).isEqualTo(Map.of("remove", Routing.By.ITEM));
     }
 
     private static Separability of(String text, @Nullable String key) {

@@ -22,11 +22,9 @@ public final class Routing {
         FIELD,
         /** The item is the key, as at {@code cancel} and {@code remove}. */
         ITEM,
-        /** As {@link #ITEM}, where a channel may have given the buffer's items other keys. So a writer may also name any partition. */
-        LIKELY_ITEM,
         /** The item's {@code ticket} tells it, as at {@code result}. */
         TICKET,
-        /** Only the writer can, as at a {@code cancel} or {@code remove} whose buffer's items do not lie in the partitions of its keys. */
+        /** Only the writer can, as at a {@code cancel} or {@code remove} whose buffer's items may not lie in the partitions of its keys. */
         NAMED
     }
 
@@ -46,7 +44,7 @@ public final class Routing {
         this.field = switch (by) {
             case FIELD -> field;
             case TICKET -> "ticket";
-            case WRITER, ITEM, LIKELY_ITEM, NAMED -> "";
+            case WRITER, ITEM, NAMED -> "";
         };
         path = by == By.FIELD || by == By.TICKET ? KeyPath.of(this.field) : KeyPath.WHOLE;
     }
@@ -90,7 +88,7 @@ public final class Routing {
             case NAMED -> "this key does not tell in which partition its items lie";
             case TICKET -> "the item needs a \"ticket\" that work gave, which picks its partition";
             case FIELD -> "the item needs a string or a number at \"" + field + "\", which picks its partition";
-            case WRITER, ITEM, LIKELY_ITEM -> "the item must be a string or a number, which picks its partition";
+            case WRITER, ITEM -> "the item must be a string or a number, which picks its partition";
         };
     }
 

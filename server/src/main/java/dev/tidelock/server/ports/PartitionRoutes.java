@@ -79,10 +79,7 @@ record PartitionRoutes(Directory directory) {
                                 .setCount(routing.count())
                                 .setEpoch(partitioning.epoch())
                                 .setIsPutPort(now.operation() == Operation.PUT)
-                                .setBy(
-                                        routing.by() == Routing.By.LIKELY_ITEM
-                                                ? By.ITEM
-                                                : By.valueOf(routing.by().name()))
+                                .setBy(By.valueOf(routing.by().name()))
                                 .setField(routing.by() == Routing.By.FIELD ? routing.field() : ""))
                         .build());
     }

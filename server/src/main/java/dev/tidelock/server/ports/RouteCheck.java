@@ -29,7 +29,7 @@ final class RouteCheck {
         }
         var check = new RouteCheck(client, partitioning.routing(client.port()));
         return switch (check.routing.by()) {
-            case TICKET, LIKELY_ITEM, NAMED -> null;
+            case TICKET, NAMED -> null;
             case WRITER -> check.routing.partitionOfWriter(client.client()) == check.own ? null : check;
             case FIELD, ITEM -> check;
         };
