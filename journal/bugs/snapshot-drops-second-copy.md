@@ -12,3 +12,14 @@ The leader then moved on, and the second copy replaced its log, which was the on
 **Wrong guess.** The first design took a third log to be worth more than the files, and did not notice that the second log could go.
 
 **Tests.** `ChunksTest.aFetchedSnapshotReplacesTheLogOnlyWhenItsChunksAreSaved`, and `faults/saved/snapshot_drops_second_copy.py`.
+
+## Again, with hollow copies
+
+Before 0.6.0's release, the script's `--way before` left the shard without a leader, and `status` advised `recover`, which would have lost the items of seven chunks.
+
+**Cause.** A [hollow copy](../hollow-copies.md) names its snapshot's last record as committed, so that a copy which has the items only in its log applies that. But it went on to take snapshots of its own.
+The record that it then named lay beyond the other's log, and told it nothing.
+
+**Fix.** A hollow copy takes no snapshot. Its log grows until it has the chunks. Saving the first snapshot's position would have allowed them, at the price of a further stored fact.
+
+**Test.** `ChunksTest.aCopyThatReturnsAfterTheOtherHasFailedIsHollowAndOutlivesItsLeadersDisk`, with 60 large records.

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups whose every record makes a chunk. A copy gets no chunk from another unless the test brings it. */
 @Timeout(120)
@@ -265,8 +267,10 @@ class ChunksTest {
                 .orElseThrow();
     }
 
-    @Test
-    void aCopyThatReturnsAfterTheOtherHasFailedIsHollowAndOutlivesItsLeadersDisk() throws Exception {
+    /** The larger records are enough for a snapshot of the hollow copy's own. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void aCopyThatReturnsAfterTheOtherHasFailedIsHollowAndOutlivesItsLeadersDisk(int largeRecords) throws Exception {
         cluster.start("a", "b", "c");
         cluster.commit(3);
         cluster.assertAllAgree();
@@ -294,6 +298,11 @@ class ChunksTest {
         cluster.commit(5);
         assertThat(cluster.server(late).group().isHollow()).isTrue();
         Ledger hollow = cluster.server(late).ledger();
+        for (int record = 0; record < largeRecords; record++) {
+            cluster.commit(1, 64 << 10);
+            eventually(() -> assertThat(hollow.numbers())
+                    .isEqualTo(cluster.server(leader).ledger().numbers()));
+        }
         eventually(() -> assertThat(hollow.numbers())
                 .isEqualTo(cluster.server(leader).ledger().numbers()));
         eventually(() -> assertThat(hollow.gatherings)

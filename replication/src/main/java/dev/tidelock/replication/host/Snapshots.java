@@ -89,8 +89,9 @@ final class Snapshots {
         return possible;
     }
 
+    /** A hollow copy keeps the snapshot that it fetched. It may have to name its last entry to a copy whose log ends soon after. */
     private boolean canTake(long index) {
-        return !taking && index >= run.raft.baseIndex();
+        return !taking && index >= run.raft.baseIndex() && !run.raft.hollow().lacksChunks();
     }
 
     /** Until then, a record that is still to be applied again may list a chunk that was fetched for it before the restart. */
