@@ -61,7 +61,7 @@ The simulator ran `benchmarks/matching`'s guard with its 650 resources on three 
 
 A booking is one step that uses four racks, and three more that put its resources back. At first these took 50 µs of one thread, so the benchmark stopped at 19,500 a second.
 The shares are of that thread's samples, at 8,000 a second on a busy machine. Together the two changes took its samples from 2,665 to 1,914, in one run each.
-On a quiet machine, three runs at 20,000 a second booked 15,300 to 17,800 before them, and all after. Those after had 5 s more warm-up. The p99 of 152 to 490 ms still misses the target, and what makes up that tail has not been measured.
+On a quiet machine, three runs at 20,000 a second booked 15,300 to 17,800 before them, and all after. Those after had 5 s more warm-up. Their p99 was 152 to 490 ms, with two or three clusters on the machine. Alone on it, after 20 s of warm-up, the same code had 76, 37 and 55 ms.
 
 | Cost | Before | Change | After |
 |---|---|---|---|
