@@ -24,7 +24,7 @@
 
 One disk of five that goes back, block by block, to a history that was given up now stops its shard too. It looks the same. Three copies stop for it only if they have no leader.
 
-**Left.** A replaced copy's server may restart in the second or two between hearing of that and its report. It then no longer knows when it was a member. If the shard has ever been recovered, the copy passes for one that was given up, and is only reported.
+A server may restart in the second or two between hearing that its copy was replaced and its report. It then no longer knows whether a `recover` gave that copy up. The shard stops in doubt, which at worst costs a second `recover`.
 
 ## What no server can know
 

@@ -131,8 +131,9 @@ public final class SetAsideFolders {
                         .isWide()) {
             return null;
         }
-        // After a restart, no view may say when it was a member. Any recovery may then have come later.
-        return new Claim(log, member == null ? 1 : catalog.history().lastSharedWith(member));
+        // After a restart, no view may say when it was a member. No recovery so far is then known to cover it.
+        return new Claim(
+                log, member == null ? catalog.version() : catalog.history().lastSharedWith(member));
     }
 
     /** Empty for the copy of an unrelated cluster, which holds nothing that this one acknowledged. */

@@ -37,6 +37,15 @@ class LateCopyTest {
                     .getFirst()
                     .shard();
             Path folder = Machine.folderOf(id);
+            if (unlisted) {
+                // An earlier recovery must not pass for one that gave the copy up.
+                Disaster.putBack(stage, folder).run();
+                stage.world.sleep(5 * SECOND);
+                stage.desk
+                        .ask("recover", admin -> admin.recover(Healing.RECOVER_ALL))
+                        .require("recover");
+                var _ = new Healing(stage).run();
+            }
             List<Machine> holders = shard(stage, id).copies().stream()
                     .map(server -> stage.cluster.named(server).orElseThrow())
                     .toList();
