@@ -83,14 +83,16 @@ The aim was 50,000 seeds from 100000. They ran in batches on a machine that othe
 |---|--:|--:|
 | d0d370b7 | About 2,400 | 6 |
 | 19de7069 | 5,000 | 2 |
+| a7bede42 | 5,000 | 3 |
 
 | Cause | Seeds | Fault of | Fix |
 |---|---|---|---|
 | A keyed buffer's inputs stayed closed | 100055, and by its symptom 100094 | The product | [Run it again](bugs/cancel-waits-for-good.md) |
 | `recover` brought back a used step id | 100332 | The product | [Skip by terms](bugs/recover-revives-step-id.md) |
 | A drain spun when the catalog's leader was deposed | 100360 | The product | cf4c98b4 |
-| A cluster stayed stuck around a `recover` | 100721, 101395, 106817 | The product | [Three rules](bugs/recovered-cluster-is-stuck.md) |
+| A cluster stayed stuck around a `recover` | 100721, 101395, 106817, 110779 | The product | [Three rules](bugs/recovered-cluster-is-stuck.md) |
 | A take at an earlier division forbade every later one | 113, once `Archive` drew partitions | The product | [Judge only the latest](bugs/fewer-partitions-strand-items-taken-ahead.md) |
-| `Rebuild` failed a write that was no fetch | 106377 | The scenario | [Listed](changed-tests.md#the-cluster-simulators-audits) |
+| A shard that was started without an absent copy did not take it back | 108095 | The product | [Open](bugs/half-started-shard-lacks-a-copy.md) |
+| `Rebuild` failed a write that was no fetch | 106377, 111952 | The scenario | [Listed](changed-tests.md#the-cluster-simulators-audits) |
 
 None lost or doubled an item.

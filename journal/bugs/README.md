@@ -25,6 +25,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A far writer starves behind a rival's doomed rounds](doomed-rounds-starve-far-writer.md) | open | progress |
 | [With 6,000 clients on four cores, puts wait tens of seconds after a kill](failover-many-clients.md) | open | progress |
 | [Items that grew stopped their connector at twice its limit](growing-items-stop-at-ceiling.md) | open | progress |
+| [A shard that was started without an absent copy does not take it back](half-started-shard-lacks-a-copy.md) | open | progress |
 | [A change of leader let younger requests pass](handover-passes-older-writer.md) | open | progress |
 | [A healthy server is called slow (fixed in part)](healthy-server-is-called-slow.md) | open | progress |
 | [A server that clients cannot reach gets its leads back](hidden-server-leads-again.md) | open | progress |

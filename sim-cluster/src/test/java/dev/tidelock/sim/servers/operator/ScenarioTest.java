@@ -3,6 +3,7 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
@@ -10,13 +11,18 @@ import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.verify.Call;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -198,6 +204,51 @@ class ScenarioTest {
                 assertThat(divide.apply(2).isRefused())
                         .isEqualTo(first.getFirst().isRefused());
             }
+        });
+    }
+
+    /** The first check is expected to fail, as the known issues say. The command that `status` names must work. */
+    @Test
+    void anUnusedShardThatWasStartedWithoutAnAbsentCopyTakesItBack() {
+        Scenario.play(stage -> {
+            List<Machine> copies = Stream.generate(stage.cluster::add).limit(3).toList();
+            stage.world.sleep(10 * SECOND);
+            Status.Reply before = new Healing(stage).run();
+            Path folder = Machine.folderOf(before.shards().stream()
+                    .filter(shard -> Collections.disjoint(
+                            shard.copies(), before.catalog().copies()))
+                    .findFirst()
+                    .orElseThrow()
+                    .id());
+            copies.forEach(Machine::kill);
+            copies.subList(0, 2).forEach(Machine::start);
+            Machine first = stage.cluster
+                    .named(requireNonNull(before.catalog().leader()))
+                    .orElseThrow();
+            first.stop();
+            first.start();
+            stage.world.sleep(3 * SECOND);
+
+            // The catalog's leader dies as soon as it has told the two to go on alone.
+            Machine leader = stage.cluster.leader(Shard.CATALOG).orElseThrow();
+            var told = new CompletableFuture<Boolean>();
+            copies.getFirst().disk.inject(call -> {
+                if (call.path().startsWith(folder) && told.complete(true)) {
+                    stage.world.clock.after(0, leader::kill);
+                }
+                return FakeDisk.Fault.NONE;
+            });
+            assertThat(Waiting.done(told, Duration.ofMinutes(2))).isTrue();
+            stage.world.sleep(MILLISECOND);
+            stage.cluster.machines().forEach(Machine::start);
+            stage.world.sleep(20 * SECOND);
+            List<Status.ShardStatus> waiting = stage.status().require("status").shards().stream()
+                    .filter(shard -> shard.waitingFor() != null)
+                    .toList();
+            assertThatThrownBy(() -> assertThat(waiting).isEmpty()).hasMessageContaining("`recover`");
+
+            recoverAll(stage);
+            var _ = new Healing(stage).run();
         });
     }
 
