@@ -46,7 +46,8 @@ class Endpoint:
         """`noted` learns when the request left, and when the server read it."""
         head = f"{line} HTTP/1.1\r\nHost: {self._url.netloc}\r\n{header}Content-Length: {len(body)}\r\n\r\n"
         try:
-            return await asyncio.wait_for(self._exchange(head.encode() + body, noted), patience_s)
+            async with asyncio.timeout(patience_s):  # `wait_for` can swallow its task's cancellation.
+                return await self._exchange(head.encode() + body, noted)
         except (OSError, EOFError, asyncio.TimeoutError):
             return Reply(NO_ANSWER)
 

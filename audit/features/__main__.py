@@ -109,6 +109,8 @@ async def _run(options: argparse.Namespace, folder: Path) -> list[Finding]:
 
 def main() -> int:
     options = _options()
+    # A shell has its background jobs ignore SIGINT.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

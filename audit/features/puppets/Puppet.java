@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Puts and takes through the Java library, as features/libraries.py tells it. */
@@ -37,7 +38,7 @@ public final class Puppet {
         switch (command.get(1)) {
             case "put" -> {
                 if (!writers.containsKey(name)) {
-                    writers.put(name, cluster.writer(port, client));
+                    writers.put(name, open(() -> cluster.writer(port, client)));
                 }
                 PortWriter writer = writers.get(name);
                 List<String> values = command.subList(4, command.size());
@@ -47,7 +48,7 @@ public final class Puppet {
             }
             case "take" -> {
                 if (!readers.containsKey(name)) {
-                    readers.put(name, cluster.reader(port, client));
+                    readers.put(name, open(() -> cluster.reader(port, client)));
                 }
                 PortReader reader = readers.get(name);
                 List<CompletableFuture<Outcome>> takes = IntStream.range(0, Integer.parseInt(command.get(4)))
@@ -65,6 +66,18 @@ public final class Puppet {
             }
         }
         IO.println(number + "\tend");
+    }
+
+    private static <T> T open(Supplier<T> opening) {
+        while (true) {
+            try {
+                return opening.get();
+            } catch (TidelockException failure) {
+                if (failure.code() != TidelockException.Code.UNREACHABLE) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     private static void tell(String number, Outcome outcome, PortReader reader) {

@@ -8,8 +8,12 @@ const sessions = new Map();
 /** @param {string[]} command */
 async function obey([number, verb, port, client, ...rest]) {
   const name = `${port} ${client}`;
-  if (!sessions.has(name)) {
-    sessions.set(name, await (verb === "put" ? cluster.writer(port, { client }) : cluster.reader(port, { client })));
+  while (!sessions.has(name)) {
+    try {
+      sessions.set(name, await (verb === "put" ? cluster.writer(port, { client }) : cluster.reader(port, { client })));
+    } catch (error) {
+      if (error.code !== "UNREACHABLE") throw error;
+    }
   }
   const session = sessions.get(name);
   let outcomes = [];

@@ -20,8 +20,12 @@ async def main() -> None:
                 await sessions.pop((port, client)).close()
             outcomes = []
         else:
-            if (port, client) not in sessions:
-                sessions[port, client] = await (cluster.writer if verb == "put" else cluster.reader)(port, client)
+            while (port, client) not in sessions:
+                try:
+                    sessions[port, client] = await (cluster.writer if verb == "put" else cluster.reader)(port, client)
+                except tidelock.TidelockError as error:
+                    if error.code != tidelock.Code.UNREACHABLE:
+                        raise
             session = sessions[port, client]
             if verb == "put":
                 outcomes = await asyncio.gather(*[await session.submit(json.loads(text)) for text in rest])
