@@ -45,15 +45,15 @@ With all five, three more kills cost `hot` 252, 297 and 212, and `hot-cut` 307, 
 |---|---|---|
 | No speculation in the compiler (`PerMethodTrapLimit=0`) | `hot-cut`: 268, 293, 287 against 303, 344, 332 | It would change all compiled code for good, to gain 45 once. What that costs a put was not measured. |
 | Compiler threads at nice 10 | `hot-cut`: 281, 305, 293 against the same | On two busy cores the compiler would get a tenth of its share, which should lengthen a cold start under load. That was not measured. |
-| [Repeats go to the likeliest successor during the election](attempts/repeats-during-the-election.patch) | `hot`: 199, 213, 223 against 252, 297, 212, side by side | **It won, and is not finished.** On four shared cores its gain had been lost in the noise. It has no tests, and the time for which a successor holds a repeat is missing from that one's timeout and age. |
+| [Repeats go to the likeliest successor during the election](attempts/repeats-during-the-election.patch) | `hot`: 199, 213, 223 against 252, 297, 212, side by side | **It won, and is not finished.** On four shared cores its gain had been lost in the noise. It has no tests, and no simulator runs a gRPC stream or the Java library. The time for which a successor holds a repeat is missing from that one's timeout and age. |
 | [Repeats start slowly](attempts/repeats-start-slowly.patch), so that the oldest are answered first | `hot` on four shared cores: 305, 340 against 307, 332 | The first answers came 15 to 30 ms sooner, and later puts waited longer than those had. |
 
 **Wrong guesses.** That the time after the streams were open went into mending the tree: most was the one turn that compiled expressions. And that the failure detector's patience grows at peak: in the logs of two runs on 80 machines, silent leaders were given up after 401 to 484 ms.
 
 ## A crowd
 
-`tenfold` at 120,000 on nine servers and 32 cores **misses its 500**. In three runs of a build that logged each stage, after only 18 s of warm-up, puts waited at least 1,273, 1,466 and 1,311. The runs ended too soon to show the whole recovery.
-The 836 of 0.5.0 came after 50 s of load, and the two were not run in turn.
+`tenfold` at 120,000 on nine servers and 32 cores **misses its 500**. In turn, after 39 s of load, 0.5.0's longest waits were 1,376, 1,556 and 1,434, and 0.6.0's 1,704, 1,442 and 1,245.
+So it is no regression, and 0.5.0's 836 did not come again. The stages are from three earlier runs that logged them.
 
 | Stage | Ends after |
 |---|--:|
@@ -63,7 +63,23 @@ The 836 of 0.5.0 came after 50 s of load, and the two were not run in turn.
 | The engine is built, in 86 to 129 | 268 to 297 |
 | The streams are open, and the links up | 430 to 470 |
 
-The engine then took turns of 50 to 180 ms, one after the other, and the waits grew as fast as the clock for at least 0.7 s more. So the bottleneck is the new leader's one thread in its first second. No design was aimed at that.
+The engine then takes turns of 50 to 180 ms, one after the other. In two profiles its thread was full from 0.45 s to past 3 s, and both optimising compiler threads for at least 1.5 s.
+The profile was flat, like that of a shard that has not failed over, with 17 to 22% of the samples in interpreted or unoptimised code. The busiest engines use 73 to 86% of a thread before the kill, so that leaves nothing to catch up with.
+
+Three designs were aimed at that. Each had one run, on another machine than the runs above, and none has been adopted.
+
+| Design | Longest wait | Servers' µs a put | Why not |
+|---|--:|--:|---|
+| [A part that was busy skips the line of quiet ones](attempts/busy-parts-skip-the-line.patch) | 1,581 | 150 | No gain. Up to 200 quiet parts waited for a second, and at most three busy ones. |
+| No speculation in the compiler (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`), also in the load | 922 | 157 | It still misses, and seems to cost every put 5%. |
+| Servers on loopback drill too, with 12 s more before the deploys | 819 | 150 | It still misses. Servers that are open to other machines do this already, and every local cluster would pay cores for it. |
+| All three | 934 | 159 | |
+
+So code that the compiler drops is probably about 40% of the wait, and only on loopback. The rest is out of reach of tuning, since the streams are open only after 430 ms.
+
+```sh
+benchmarks/cost --workload examples/quaymark/tenfold.yaml --rate 120000 --each-site 18 --warmup 25s --duration 22s --kill 14 --seed 1
+```
 
 ## On 80 machines
 
@@ -79,7 +95,9 @@ Quaymark at 400,000, at 17b76b68, with one fault of each kind for each of the th
 The large misses are not the election's. `gate` had a new leader about 0.65 s after the cut, and its waits went on growing for a second more. `clearance`'s stayed near 600 ms for three to four seconds.
 So the new leader was completing no more than arrived. The guess is cold code on two busy cores, since no profile was taken. `gate`'s successor also led the catalog, and the balancer had it at 125% of its share.
 
-A `gate` alone on four shared cores showed the same shape: no timer was waited out, steps resumed 0.2 s after the takeover, and waits grew for 0.3 s more. No drill has a merger across a cut, which is the first thing to try.
+A `gate` alone on four shared cores showed the same shape: no timer was waited out, steps resumed 0.2 s after the takeover, and waits grew for 0.3 s more.
+No drill had a merger across a cut, so none cast a ballot. Of 703 methods of the engine and the ports that a busy `gate` has optimised, 38 were never hot in a drill. The drill now has far writers and a third site, which leaves 5.
+`benchmarks/takeover examples/quaymark/hot-merge.yaml 20000 kill` shows the case. The two drills were not timed in turn.
 
 ## What is left
 
