@@ -176,7 +176,8 @@ class Partitions(Case):
 
     def test_workers_serve_all_partitions(self) -> None:
         cluster, jobs = self.cluster, _items(60)
-        self.cluster.deploy_lanes(len(WORKERS), "workers", "--name=crews", f"--partitions={COUNT}", "--key=key")
+        crews = "--name=crews", "--param=lease=2s", f"--partitions={COUNT}", "--key=key"
+        self.cluster.deploy_lanes(len(WORKERS), "workers", *crews)
         given = cluster.environment
         with ExitStack() as ending:
             address, authority, token = (given[f"TIDELOCK_{name}"] for name in ("CLUSTER", "CA", "TOKEN"))

@@ -1,4 +1,4 @@
-"""Each client's worker, all at once, on buffers with a lease of 2 s and three tries.
+"""Each client's worker, all at once, on buffers with a lease of 2 s or 30 s, and three tries.
 
 The programs print a line when a handler starts or finds its job cancelled, and the error if the worker fails. At the
 end of their input they close the connection.
@@ -25,11 +25,11 @@ from driver import CLIENTS, PATIENCE_SECONDS, PYTHON, WORKERS
 from suite import shared_cluster
 
 LEASE_SECONDS = 2
-_lanes = itertools.count(1)
+_lanes = {"workers": itertools.count(1), "patient": itertools.count(1)}
 
 
-def _deploy(name: str, lanes: int) -> None:
-    shared_cluster().deploy_lanes(lanes, "workers", f"--name={name}")
+def _deploy(name: str, lanes: int, lease_seconds: int = LEASE_SECONDS) -> None:
+    shared_cluster().deploy_lanes(lanes, "workers", f"--name={name}", f"--param=lease={lease_seconds}s")
 
 
 class Queue:
@@ -94,10 +94,12 @@ def _rest_of_output(worker: subprocess.Popen[str]) -> str:
     return said
 
 
-def for_each_worker(test: Callable[["Workers", Queue], None]) -> Callable[["Workers"], None]:
+def for_each_worker(
+    test: Callable[["Workers", Queue], None], connector: str = "workers"
+) -> Callable[["Workers"], None]:
     def run_one(case: "Workers", language: str) -> None:
         with ExitStack() as ending:
-            test(case, Queue(language, "workers", next(_lanes), ending))
+            test(case, Queue(language, connector, next(_lanes[connector]), ending))
 
     def run(case: "Workers") -> None:
         with ThreadPoolExecutor() as threads:
@@ -108,12 +110,18 @@ def for_each_worker(test: Callable[["Workers", Queue], None]) -> Callable[["Work
     return run
 
 
+def with_long_leases(test: Callable[["Workers", Queue], None]) -> Callable[["Workers"], None]:
+    """For tests that count attempts and are not about leases, so that a slow machine costs no job a try."""
+    return for_each_worker(test, "patient")
+
+
 class Workers(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         _deploy("workers", 50)
+        _deploy("patient", 3 * len(WORKERS), lease_seconds=30)
 
-    @for_each_worker
+    @with_long_leases
     def test_reports_results_and_errors(self, queue: Queue) -> None:
         queue.put(*({"text": json.dumps({"n": n, "å": None})} for n in range(100)))
         queue.start(8)
@@ -138,7 +146,7 @@ class Workers(unittest.TestCase):
             for error in errors:
                 self.assertRegex(error, cause)
 
-    @for_each_worker
+    @with_long_leases
     def test_a_delay_past_the_longest_still_postpones(self, queue: Queue) -> None:
         queue.put({"failures": 1, "retryMs": 2**29 * 1000}, *[{}] * 20)
         queue.start(1)
@@ -147,7 +155,7 @@ class Workers(unittest.TestCase):
         with queue.cluster.reader(queue.port("out")) as out:
             self.assertNotIsInstance(out.take(1), tidelock.Completed)
 
-    @for_each_worker
+    @with_long_leases
     def test_a_rejected_result_costs_no_other_job_a_try(self, queue: Queue) -> None:
         good = {"awaits": str(queue.gate)}
         queue.put(*[{**good, "text": "NaN"}, {**good, "text": "[" * 1000 + "]" * 1000}, good, good] * 4)
@@ -263,7 +271,7 @@ class Workers(unittest.TestCase):
 
     def test_a_python_worker_outlives_the_main_thread(self) -> None:
         with ExitStack() as ending:
-            queue = Queue("python", "workers", next(_lanes), ending)
+            queue = Queue("python", "workers", next(_lanes["workers"]), ending)
             program = str(CLIENTS / "conformance/drivers/outlive_main.py")
             command = [PYTHON, program, queue.port("work"), queue.port("result")]
             worker = subprocess.Popen(command, env=shared_cluster().environment, stdout=subprocess.PIPE)
