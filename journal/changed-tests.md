@@ -667,7 +667,7 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 | Every fault script, and the console's tests | That no neighbour took their ports while their servers were stopped. `up --port 0` reserves only while it runs. | They hold their ports to the end. |
 | `failover_erases_waiting_take` | That a commit takes under 0.12 s | It waits for the receipt, which must come while the earlier step is still under way. Otherwise it begins again, and fails after five misses, as it would each time with the old bug. |
 | `change_reorders_streams` | That the library is back within the change's 1 s | It begins again if the younger put won only after that second. An earlier win still fails at once, and so do five late ones. |
-| `failover_cuts_repeat_short`, `sigterm_leaves_stream_unwarned`, `refused_move_has_moved`, `late_undeploy_drops_items` | Hitting a window | A miss, which was no verdict, now begins again. |
+| `failover_cuts_repeat_short`, `sigterm_leaves_stream_unwarned`, `refused_move_has_moved`, `late_undeploy_drops_items`, `expired_token_hides_puts` | Hitting a window | A miss, which was no verdict, now begins again. |
 | `shared_edit_parts_partners` | A deploy in under 9 s | The join waits 20 s, and a miss begins again. |
 | `lossy_drops_past_waiting_take`, `low_passes_high_on_shared_port` | Being saved within 1 s and 0.12 s | They wait for the receipt, from which the promise holds. The first only does so for its control. |
 | `replaced_session_lives_on`, `other_cluster_erases_note`, `unnamed_take_repeats_lines` | Sleeps for a command to start, to write or to say `done` | They also wait for those facts. |
@@ -675,6 +675,9 @@ A model then read all guards, and the Java tests that use a clock, for the like.
 | `shut_transformer_condemns_items`, `late_resume_ends_session` | Timeouts of 1.5 s and 1 s on requests that must succeed | 10 s and 30 s. The request that is given up keeps its 1 s. |
 | `BalancingTest` | That new servers start and get work within one load of 54 s. On busy cores they joined after 32 s, and the load ended first. | The load is repeated until they have their share. Each run must be clean. |
 | `max_bytes_holds_writers` | That `status` names the limit 3 s after a restart, when a lead may be on its way back. With `--split` it once did not, and `why` did a moment later. | It waits up to 20 s for both. |
+| `tiny_items_crash_smaller_heap --kept` | That no collection of 0.7 s moves the lead while it fills the heaps | Its readers follow a redirect. |
+| Three conformance tests of workers, which count attempts | That no lease of 2 s runs out, which on busy cores some did | Their leases are 30 s. A report that is lost or charged to another job still shows as a further attempt. |
+| `snapshot_drops_second_copy` | That the shard serves within 30 s of the restart. Since copies can be hollow, some 700 MB cross the far link first. | It has 120 s more. The [stop that it found](bugs/snapshot-drops-second-copy.md#again-with-hollow-copies) was for good, and would still fail it. |
 | `erased_worker_repeats_report` | Counting the word "leased" in `inspect`, whose summary now has it too | It counts the jobs' states. |
 | `failover_shuts_sessions_out` in Python and TypeScript | Idle readers, which now give their streams up and so are never turned away | Each reader takes, as Java's did. |
 

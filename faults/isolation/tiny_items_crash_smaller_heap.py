@@ -7,18 +7,24 @@ first, and their repeats must get the same. `--snapshot` has the servers start f
 `--large 256m` leaves the trigger out.
 """
 
-from harness.cluster import Cluster, Verdict, options, require, run
+from functools import partial
+
+from harness.cluster import Cluster, Verdict, options, require, run, until
 from harness.neighbours import fill_queue, restart_and_read
 from harness.port_stream import Stream, connect, takes
 
 
-def take_all(c: Cluster, buffers: int, items: int) -> None:
-    with connect(c.servers[c.leader("numbers", "in")].address) as channel:
-        for buffer in range(1, buffers + 1):
-            reader = Stream(channel, f"numbers/out[{buffer}]", "keeper")
-            reader.send(takes(1, items))
-            require(reader.await_answers(items, 60) and reader.outcomes["completed"] == items, "a reader fell short")
-            reader.close()
+def takes_all(c: Cluster, buffer: int, items: int) -> bool:
+    """False if the lead has moved, as a long collection makes it on busy cores. The same takes can then be repeated."""
+    if not (leader := c.fragment("numbers", "in")["server"]):
+        return False
+    with connect(c.servers[c.index(leader)].address) as channel:
+        reader = Stream(channel, f"numbers/out[{buffer}]", "keeper")
+        reader.send(takes(1, items))
+        is_whole = reader.await_answers(items, 60) and reader.outcomes["completed"] == items
+        require(is_whole or reader.ended == "redirect", f"a reader fell short: {reader.outcomes} {reader.ended}")
+        reader.close()
+    return is_whole
 
 
 def case() -> Verdict:
@@ -36,8 +42,8 @@ def case() -> Verdict:
         way = 'transformer<"value + 1">(m[i - 1], m[i]) fifo<1000000>(m[i], out[i])'
         c.deploy("numbers", f"(in, out[1..{n}]) {{ sync(in, m[0]) for i = 1..{n} {{ {way} }} }}", c.site_of(0))
         c.cli("put", "numbers/in", feed="".join(f"{item * n}\n" for item in range(args.items))).check()
-        if args.kept:
-            take_all(c, n, args.items)
+        for buffer in range(1, n + 1) if args.kept else ():
+            require(until(partial(takes_all, c, buffer, args.items), 120), "the lead kept moving")
         if args.snapshot:
             c.deploy("churn", "(in, out) { fifo<10>(in, out) }", c.site_of(0))
             c.churn("churn", 150)

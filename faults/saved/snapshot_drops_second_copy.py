@@ -11,7 +11,7 @@ all its chunks, and `--keep-disk` only kills s1."""
 import shutil
 import time
 
-from harness.cluster import Cluster, Verdict, finish, first_wrong, options, require, run, say, until
+from harness.cluster import Cluster, Verdict, finish, first_wrong, now, options, require, run, say, until
 from harness.long_queue import ITEM_BYTES, LongQueue, chunks
 
 
@@ -60,6 +60,10 @@ def attempt(way: str, control: bool, keep_disk: bool, before: int, after: int) -
         if not keep_disk:
             shutil.rmtree(c.servers[0].data)
         c.start_up()
+        # A hollow s3 must first get its chunks, and then send s2 the log that it missed, both over the far link.
+        began = now()
+        until(lambda: c.call("status", {}, 2).body.get("unavailable") == 0, 120, 1)
+        say(f"waited {now() - began:.0f} s for the shard")
         whole = queue.drain()
         if not whole:
             say(c.cli("status").text)
