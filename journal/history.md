@@ -32,7 +32,7 @@ A coordinator sees three kinds of put other than they were put. The votes bring 
 
 [The figures](../docs/performance.md#histories) gave 3.7 KB to disk for a put, against the 3.4 that was worked out. The record in the log grew by only 26 to 35 bytes a step.
 Under overload, a write took 11 to 14 ms, and the disk was discarding freed blocks all the time.
-Chunks are now [written over the files of swept ones](reusing-files.md).
+[Two more designs](reusing-files.md#what-it-gained-and-what-still-limits-the-disk) wrote over the files of swept chunks, and gained nothing.
 
 ## What checks it
 

@@ -29,3 +29,15 @@ Before 0.6.0 a taken item was gone. A second reader needed a redeploy and a buff
 
 - Libraries before 0.6.0 do not say that a name is throwaway. If such a reader is killed, its name holds items until it is forgotten.
 - A seek over partitions is not atomic. After a refusal some may have moved.
+
+## The speed of a replay
+
+The reader's one thread is the limit. These replayed 6 GB from the disk in turn, on 12 cores. Kafka then replayed 4 GB from the disk at 1,104,000, with a reader that checks only each item's number.
+
+| Design | Thousands a second | That thread's µs an item |
+|---|---|---|
+| As released | 668, 704, 622 | 1.33, 1.25, 1.46 |
+| Large responses are parsed without a copy of the whole | 706, 733, 699 | 1.26, 1.20, 1.25 |
+| And the socket is read in up to 512 KiB, in place of 64 | 873, 879, 759 | 0.94, 0.94, 1.12 |
+
+The last two are [a patch](attempts/cheaper-large-responses.patch), which was measured too late to be tested for the release.
