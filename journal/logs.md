@@ -36,7 +36,7 @@ The reader's one thread is the limit. These replayed 6 GB from the disk in turn,
 
 | Design | Thousands a second | That thread's µs an item |
 |---|---|---|
-| As released | 668, 704, 622 | 1.33, 1.25, 1.46 |
+| The present one | 668, 704, 622 | 1.33, 1.25, 1.46 |
 | Large responses are parsed without a copy of the whole | 706, 733, 699 | 1.26, 1.20, 1.25 |
 | And the socket is read in up to 512 KiB, in place of 64 | 873, 879, 759 | 0.94, 0.94, 1.12 |
 
