@@ -36,8 +36,8 @@ The reader's one thread is the limit. These replayed 6 GB from the disk in turn,
 
 | Design | Thousands a second | That thread's µs an item |
 |---|---|---|
-| The present one | 668, 704, 622 | 1.33, 1.25, 1.46 |
+| The first | 668, 704, 622 | 1.33, 1.25, 1.46 |
 | Large responses are parsed without a copy of the whole | 706, 733, 699 | 1.26, 1.20, 1.25 |
 | And the socket is read in up to 512 KiB, in place of 64 | 873, 879, 759 | 0.94, 0.94, 1.12 |
 
-The last two are [a patch](attempts/cheaper-large-responses.patch), which was measured too late to be tested for the release.
+The last was kept. It is still a fifth or more short of Kafka.

@@ -12,6 +12,7 @@ import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -160,6 +161,7 @@ final class FramedChannel {
                 .channel(Loop.SOCKET_TYPE)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Servers.CONNECT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, readSizes())
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -254,5 +256,10 @@ final class FramedChannel {
         if (open != null) {
             var unused = open.close();
         }
+    }
+
+    /** Each read of a full socket also sends a window update, so a fast reader's may grow past Netty's 64 KiB. */
+    private static AdaptiveRecvByteBufAllocator readSizes() {
+        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, 512 << 10);
     }
 }

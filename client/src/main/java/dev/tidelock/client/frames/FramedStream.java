@@ -6,6 +6,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -287,7 +288,10 @@ public abstract class FramedStream<M> {
                 in.getBytes(offset, scratch, 0, bytes);
                 encoded = CodedInputStream.newInstance(scratch, 0, bytes);
             } else {
-                encoded = CodedInputStream.newInstance(in.nioBuffer(offset, bytes));
+                // Given the buffer itself, protobuf would first copy all of it to a new array.
+                encoded = CodedInputStream.newInstance(
+                        new ByteBufInputStream(in.slice(offset, bytes)), Frames.PIECE_BYTES);
+                encoded.pushLimit(bytes);
             }
             onMessage(side.parser().parseFrom(encoded));
         } catch (IOException | RuntimeException e) {
