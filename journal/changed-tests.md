@@ -720,6 +720,8 @@ The listed changes are **as strict** or stricter, but for these:
 | Raft's `Rollbacks` | That four rolled-back copies of five serve until the fifth returns. That is a [proven limit](../docs/limits.md#proven-limits), and the stop afterwards is demanded. |
 | `earlier_libraries_conform` | It excuses one test of 0.5.0's suite. A frozen worker with that library can now cost a job all its tries, as the changelog says. |
 | `max_bytes_holds_writers` | That `status` or `why` omits the limit for up to 20 s after a restart |
+| `snapshot_drops_second_copy` | A wait of up to 150 s after the restart, where it allowed 30. It still demands every item. |
+| The three tests of workers with leases of 30 s | A report that comes 2 to 30 s late. The tests of leases keep their 2 s, and so still rely on the machine's speed. |
 | `Rebuild` | A failed write of a copy's own chunk beside a dead server. That wait is a known issue. |
 | `recorded_takes_fill_disk --way limit`, `TinyLimitsTest` | That `--max-bytes` bounds a history which only takes fill. Takes are promised to go on. |
 
