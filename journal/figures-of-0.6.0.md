@@ -32,3 +32,11 @@ Each sitting had a newly booted virtual machine, and its builds took turns. Seco
 | Trials with a snapshot after 128; 64; 320 MB | `hot-keyed` at 900,000 | 15 + 30 | p99 483; p99 71, held; 456,000 completed | 14; 6; 6 |
 | Three trials of a replay | 6 GB from the disk, three times each | | 622,000 to 704,000 as before; 699,000 to 733,000; 759,000 to 879,000 | 0 |
 | Kafka 4.4 with fsync | 4 GB | | Filled at 164,000, read at 983,000, and at 1,104,000 from the disk | 0 |
+| 10, 08eb5ad0 with the faster reads of 8063b85e | Quaymark at 650,000 | 30 + 60 | p99 38,011, as the machine's first run; p99 274, worst 1,360 | 341; 114 |
+| | `hot-cut` at 250,000; `hot-keyed` at 900,000 | 15 + 60 | p99 29, worst 33; p99 60, worst 96 | 47 for both |
+| | `tenfold` at 150,000 | 30 + 20 | p99 100.4, worst 148 | 4 |
+| | The queue at 360,000 | 14 + 15 | p99 9 | 0 |
+| | A log at 200,000; 240,000 | 3 + 10 | p99 13; 923 | 0 |
+| Kafka 4.4 with fsync | Its queue at 120,000; 160,000; 200,000 | 3 + 10 | p99 63; 79; 157 | 0 |
+| As the first row | A log of 4 GB | | Filled at 198,000, replayed at 739,000, and at 783,000 beside live puts with a p99 of 31 | 8 with the next |
+| 0.5.0 | Quaymark at 650,000 | 30 + 15 | All completed. p99 122, worst 177, with 1,672 MB/s to disk | |
