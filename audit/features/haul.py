@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import takewhile
+from math import inf
 
 from .record import Json, Op, completed, grouped
 from .rules import by_id, cancels_answered, cancels_in_time, cancels_of, exactly_once
@@ -81,8 +81,10 @@ def _judge_missed_cancels(ops: list[Op]) -> Iterator[str]:
 def _judge_pool(ops: list[Op], kind: str) -> Iterator[str]:
     added, orders, bookings = completed(ops, kind), by_id(completed(ops, "order")), _bookings(ops)
     known = by_id(added)
-    users = {booking[kind]["id"]: (booking, take) for booking, take in bookings}
+    ordered = {booking[kind]["id"]: orders.get(booking["id"], take).sent for booking, take in bookings}
     retired = grouped(completed(ops, "retire"), lambda op: str(op.value))
+    # Each is surely in the pool until the order that got it is sent.
+    unclaimed = [(add, ordered.get(add.value["id"], inf)) for add in added if not retired[add.value["id"]]]
     yield from (f"{kind} {name} was booked {times} times"
                 for name, times in Counter(booking[kind]["id"] for booking, _ in bookings).items() if times > 1)
     for booking, take in bookings:
@@ -92,10 +94,8 @@ def _judge_pool(ops: list[Op], kind: str) -> Iterator[str]:
         elif order:
             if any(add.precedes(retire) and retire.precedes(order) for retire in retired[add.value["id"]]):
                 yield f"{take} has a truck that was retired"
-            for older in takewhile(lambda other: other is not add, added):
-                name = older.value["id"]
-                is_free = name not in users or take.precedes(orders.get(users[name][0]["id"], take))
-                if is_free and not retired[name] and _fits(kind, order.value, older.value):
+            for older in (other for other, until in unclaimed if take.answered < until):
+                if older.seq < add.seq and _fits(kind, order.value, older.value):
                     yield f"{take} got {add} and not the older {older}"
                     break
 
