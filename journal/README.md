@@ -199,6 +199,7 @@ All developers, testers and reviewers that these pages mention are models.
 ## Reviews by models
 
 - [A check from outside](independent-check.md): the audit, written from the docs alone.
+- [The check of release 0.6.0](check-of-features.md): the newer features together, from outside.
 - [A first use of 0.4.0](first-use.md): a model's trial from the manual alone.
 - [A review of the finished code](review.md): bugs found by reading.
 - [A check of workers, rows on disk and relays](check-of-workers-and-relays.md): runs aimed at new code.
