@@ -40,3 +40,4 @@ Each sitting had a newly booted virtual machine, and its builds took turns. Seco
 | Kafka 4.4 with fsync | Its queue at 120,000; 160,000; 200,000 | 3 + 10 | p99 63; 79; 157 | 0 |
 | As the first row | A log of 4 GB | | Filled at 198,000, replayed at 739,000, and at 783,000 beside live puts with a p99 of 31 | 8 with the next |
 | 0.5.0 | Quaymark at 650,000 | 30 + 15 | All completed. p99 122, worst 177, with 1,672 MB/s to disk | |
+| 11, 354dbc82 | Quaymark at 650,000, after up to 72 GiB of memory had been written and freed | 30 + 60 | p99 233; 202, worst 1,548; 569. A put took 23 µs. | 58; 73 |
