@@ -38,7 +38,7 @@ Each restore is a further run, on three new servers. Operations are the complete
 | 29d85cb7 | 4 | Three | 7 | 159,202 | 2 | 0 |
 | 8039d4f6 | 5 | Three, with heaps of 200 MB and most items large; four plays | 9 | 35,844 | 1 | 0 |
 | 08eb5ad0 | 6 | Six, three copies at the start | 10 | 189,879 | 2 | 0 |
-| 8063b85e, after all the fixes above | 7 | Six, five copies at the start | 10 | 202,544 | 1 | 0 |
+| 8063b85e, after all the fixes above | 7 | Six, five copies at the start | 10 | 202,544 | 2 | 0 |
 
 Before seed 4, `haul` was never cut, each backup had a folder of its own, and the restored clusters met no faults and no libraries.
 Four more runs had no verdict, from mistakes in the audit: a `close` and an opening that failed in an outage, as the manual says they may; a `peek` with an old generation; and a placement that cut a pool.
