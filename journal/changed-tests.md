@@ -735,3 +735,7 @@ The rest of `verify`'s changes since 44745ba7 have now been read too: its models
 | `Context.olderItem` | A rack's order is judged only against steps with the same wires and no loss. The reference has the whole rule. |
 | `KeyedPorts` | Racks and cancellable buffers get only the search, and not the quick checks. |
 | `Failures` | Any item on its way to a pool's `add` may be a dead letter, whether or not its id is held. |
+
+## The cluster simulator's guard against hangs
+
+Its 500 seeds took 776 s of the 900 that any test may take, since they yield their cores to all other tests. That module now allows 45 minutes. The seeds judge only simulated time, so nothing that they check has changed.

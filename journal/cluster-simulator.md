@@ -78,12 +78,15 @@ The race with `--forget`, the kill during `recover`, the second disaster and the
 ## The long run before 0.6.0
 
 The aim was 50,000 seeds from 100000. They ran in batches on a machine that other tests kept busy, each batch on the latest build.
+**Only about 22,400 were completed**, since a seed took 2 to 2.6 s of a core there.
 
 | Build | Seeds | Failed |
 |---|--:|--:|
 | d0d370b7 | About 2,400 | 6 |
 | 19de7069 | 5,000 | 2 |
 | a7bede42 | 5,000 | 3 |
+| d350a0ac | 7,500 | 1 |
+| 08eb5ad0 | 2,500, and part of three more batches | 1 |
 
 | Cause | Seeds | Fault of | Fix |
 |---|---|---|---|
@@ -92,7 +95,8 @@ The aim was 50,000 seeds from 100000. They ran in batches on a machine that othe
 | A drain spun when the catalog's leader was deposed | 100360 | The product | cf4c98b4 |
 | A cluster stayed stuck around a `recover` | 100721, 101395, 106817, 110779 | The product | [Three rules](bugs/recovered-cluster-is-stuck.md) |
 | A take at an earlier division forbade every later one | 113, once `Archive` drew partitions | The product | [Judge only the latest](bugs/fewer-partitions-strand-items-taken-ahead.md) |
-| A shard that was started without an absent copy did not take it back | 108095 | The product | [Open](bugs/half-started-shard-lacks-a-copy.md) |
+| A shard that was started without an absent copy did not take it back | 108095, and by its symptom 119010 | The product | [Open](bugs/half-started-shard-lacks-a-copy.md) |
+| A shard that was put back amid moves named no command | 123337 | The product | [Open](bugs/put-back-shard-names-no-command.md) |
 | `Rebuild` failed a write that was no fetch | 106377, 111952 | The scenario | [Listed](changed-tests.md#the-cluster-simulators-audits) |
 
 None lost or doubled an item.

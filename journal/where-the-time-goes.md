@@ -152,3 +152,29 @@ In the second, a load machine's p99 for a second followed what its host took fro
 The first row is the servers' part: one in ten of them lost 0.7 of its two cores or more.
 
 **Wrong guess:** that the balancer's 150 to 290 moves a minute did more harm than good. In the 75 s before it was turned off, 4 to 13% of the load machines' seconds had a p99 over 250. In the 75 s after, 11 to 25% had.
+
+## Release 0.6.0
+
+**Question.** [What does the release hold](release-on-small-machines.md#release-060-on-80-machines) for ten minutes, and what do faults cost it?
+
+This cluster's hosts were quiet, and its machines quick: a commit took 10 ms, against 16 to 17 on the 160. So the gain over the runs above is **not shown to come from the code**.
+The first four runs are of a7bede42, and the last of 08eb5ad0. The load came from the 33 to 45 machines of 48 that had lost least to their hosts in the run before.
+
+| Workload | Offered | Typical put | Slowest 1% | Slowest 0.1% | Mean machine's cores: computing, sending, lost, idle | Disk busy | Packets a second | Why the last were last |
+|---|--:|--:|--:|--:|---|--:|--:|---|
+| Quaymark, for 60 s | 700,000 | 26 | Not merged | | 0.43, 0.54, 0.09, 0.88 | 14% | | One result could not be fetched. No second of any other load machine had a p99 over 354. |
+| Quaymark | 800,000 | 27 | 79 | 255 | 0.42, 0.52, 0.13, 0.88 | 12% | 4,450 | Waiting for others: `clearance` and the far puts to `gate` had a p99 of about 100, and the uncut connectors 55. A client of `clearance` had 412, so the rate is not *held*. |
+| Quaymark | 1,000,000 | 30 | 1,163 | 4,358 | 0.43, 0.55, 0.12, 0.86 | 11% | 4,810 | More work: the hottest `manifest`, at 87,000, was up to 4 s behind after the warm-up, and the hottest `clearance`, at 55,000, up to 5 s near the end. |
+| `keyed` | 1,500,000 | 35 | 126 | 672 | 0.53, 0.66, 0.12, 0.65 | 11% | 5,950 | Waiting for others: `clearance` had a p99 of 171, and `manifest` 93. |
+KEYED
+
+| | Measured | Limit, [as counted above](#quaymark-at-800000) | Ratio |
+|---|--:|--:|--:|
+| Puts a second that 80 machines complete | 1,500,000, with a third of their time idle | About 1,700,000 | 0.9 |
+| Typical put at 800,000 | 27 | 14 | 1.9 |
+| Slowest 1% at 800,000 | 79 | 30 | 2.6 |
+
+[What stands in the way](#what-stands-in-the-way) has not changed. At 800,000 the busiest machine already sent 93 MB/s to its peers, which is the most that one has been seen to send.
+
+**Faults,** at 08eb5ad0 under Quaymark at 400,000. All machines first lost power. Half of the shards had a leader 10 s after the start, 90% after 14 s, and the last after 23 s.
+The kills came 80 to 130 s after that, and cost 565, 639 and 462. That is no better than before the drill had far writers, but these servers were colder. By the time of the cuts the balancer had moved the hottest parts elsewhere, so those say little.

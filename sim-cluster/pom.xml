@@ -8,6 +8,11 @@
   </parent>
   <!-- Apart from sim, whose tests then need not wait for those of the server, and since it needs a JVM of its own kind. -->
   <artifactId>tidelock-sim-cluster</artifactId>
+  <properties>
+    <!-- Only against hangs. The seeds yield their cores to all other tests, so they take as long as those do. -->
+    <test.timeout>45m</test.timeout>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidelock</groupId>

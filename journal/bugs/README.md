@@ -31,6 +31,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A server that clients cannot reach gets its leads back](hidden-server-leads-again.md) | open | progress |
 | [Two intact copies refuse each other when the partner and the witness are both down](lost-witness-shuts-out-third.md) | open | progress |
 | [After a planned stop, only one of the other two copies is enough](planned-stop-then-other-fails.md) | open | progress |
+| [A shard that was put back amid moves names no command](put-back-shard-names-no-command.md) | open | progress |
 | [A crashed copy with no witness waited for the third](restart-while-site-is-cut.md) | open | progress |
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
