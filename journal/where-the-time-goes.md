@@ -158,7 +158,7 @@ The first row is the servers' part: one in ten of them lost 0.7 of its two cores
 **Question.** [What does the release hold](release-on-small-machines.md#release-060-on-80-machines) for ten minutes, and what do faults cost it?
 
 This cluster's hosts were quiet, and its machines quick: a commit took 10 ms, against 16 to 17 on the 160. So the gain over the runs above is **not shown to come from the code**.
-The first four runs are of a7bede42, and the last of 08eb5ad0. The load came from the 33 to 45 machines of 48 that had lost least to their hosts in the run before.
+The runs are of a7bede42. After the first, the load came from the 33 to 45 machines of 48 that had lost least to their hosts in the run before.
 
 | Workload | Offered | Typical put | Slowest 1% | Slowest 0.1% | Mean machine's cores: computing, sending, lost, idle | Disk busy | Packets a second | Why the last were last |
 |---|--:|--:|--:|--:|---|--:|--:|---|
@@ -166,7 +166,8 @@ The first four runs are of a7bede42, and the last of 08eb5ad0. The load came fro
 | Quaymark | 800,000 | 27 | 79 | 255 | 0.42, 0.52, 0.13, 0.88 | 12% | 4,450 | Waiting for others: `clearance` and the far puts to `gate` had a p99 of about 100, and the uncut connectors 55. A client of `clearance` had 412, so the rate is not *held*. |
 | Quaymark | 1,000,000 | 30 | 1,163 | 4,358 | 0.43, 0.55, 0.12, 0.86 | 11% | 4,810 | More work: the hottest `manifest`, at 87,000, was up to 4 s behind after the warm-up, and the hottest `clearance`, at 55,000, up to 5 s near the end. |
 | `keyed` | 1,500,000 | 35 | 126 | 672 | 0.53, 0.66, 0.12, 0.65 | 11% | 5,950 | Waiting for others: `clearance` had a p99 of 171, and `manifest` 93. |
-KEYED
+
+A run of `keyed` at 1,200,000 was lost: the cluster's time ran out before its results were fetched.
 
 | | Measured | Limit, [as counted above](#quaymark-at-800000) | Ratio |
 |---|--:|--:|--:|
