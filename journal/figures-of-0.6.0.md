@@ -41,3 +41,14 @@ Each sitting had a newly booted virtual machine, and its builds took turns. Seco
 | As the first row | A log of 4 GB | | Filled at 198,000, replayed at 739,000, and at 783,000 beside live puts with a p99 of 31 | 8 with the next |
 | 0.5.0 | Quaymark at 650,000 | 30 + 15 | All completed. p99 122, worst 177, with 1,672 MB/s to disk | |
 | 11, 354dbc82 | Quaymark at 650,000, after up to 72 GiB of memory had been written and freed | 30 + 60 | p99 233; 202, worst 1,548; 569. A put took 23 µs. | 58; 73 |
+
+## Is the last build's tail longer?
+
+Quaymark ran at 650,000 for 30 + 60 s, in turn on one machine. The two are within 6 ms, so the four misses above were probably the hosts'.
+
+| Commit | p99 | Worst second's | Held | Seconds lost to the host |
+|---|---|---|---|---|
+| d0d370b7 | 5,374; 71; 72 | 14,156; 201; 118 | 2 of 3 | 116; 3; 1 |
+| 1a5e5b60 | 74; 77; 72 | 99; 197; 118 | 3 of 3 | 11; 3; 2 |
+
+A far put to `gate` may have become slower, with a p99 of 101 to 112 against 86 to 89. Its [ballots' pledge](bugs/ballots-hold-dropped-puts.md) was shortened in between.

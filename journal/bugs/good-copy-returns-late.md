@@ -4,13 +4,14 @@
 
 **How it showed.** Four of five disks went back block by block, started without the fifth, and elected a leader. When the fifth returned, the shard went on from the older state.
 
-**Causes.** The seeds showed the first. Reading the code for it showed the others, which were silent.
+**Causes.** The seeds showed the first. Reading the code for it showed most of the others, which were silent.
 
 | The fifth copy | Was | Because |
 |---|---|---|
 | Had terms that the four lacked | Set aside | A serving majority outvoted any fork. Among three that is sound, since they start only once they have heard each other. |
 | Had only later records of the backup's term | Overwritten | It saved what it knew to be committed once a term, so those passed for an end that never committed. |
 | Had been replaced, which takes a minute | Deleted | The catalog said that it had moved. |
+| Had been replaced and stopped the shard, and all were killed within 5 s | Overlooked until the catalog had a leader again | Servers saved that view at leisure. They now save it at once (`SavesTest`). One run of `good_copy_returns_late --replaced` on a busy machine pointed to this. |
 | Had stopped the four, and then died | Forgotten at their next restart | They spared it again. |
 
 **Fix.** [The rules](../../docs/internals/five-copies.md#a-spared-copy-that-knows-more) are in the manual. They cost a copy of five two fsyncs a second while it is busy. Groups of three only save their known commit before they restart for a fork.

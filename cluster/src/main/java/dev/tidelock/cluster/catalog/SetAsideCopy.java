@@ -36,6 +36,11 @@ public record SetAsideCopy(
                 .findFirst();
     }
 
+    /** Whether one that proves a rollback has been recorded after that version of the catalog. */
+    public static boolean disputesSince(Catalog catalog, long version) {
+        return catalog.facts().table(Fact.SET_ASIDE).since(version).stream().anyMatch(copy -> copy.disputesAfter > 0);
+    }
+
     public SetAsideCopy disputingAfter(long version) {
         return new SetAsideCopy(id, server, shard, folder, connectors, version);
     }

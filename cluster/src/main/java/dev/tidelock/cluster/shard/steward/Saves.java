@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard.steward;
 
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
@@ -57,7 +58,7 @@ final class Saves {
         seen = catalog;
         return now - dueNanos >= 0
                 || (partsChanged && now - restedNanos >= 0)
-                || (news && (savedVersion == 0 || hasNewDuties(catalog) || hasNewRevocations(catalog)));
+                || (news && (savedVersion == 0 || hasNewDuties(catalog) || hasNewBans(catalog)));
     }
 
     /** A part that has left counts too, and on the catalog's servers every part does, or a copy that is put back would run it again. */
@@ -69,9 +70,10 @@ final class Saves {
                 .anyMatch(shard -> catalog.copies(shard).contains(self));
     }
 
-    /** A restart must not let a token in again. */
-    private boolean hasNewRevocations(Catalog catalog) {
-        return catalog.revokedTokens().keysAfter(savedVersion).findAny().isPresent();
+    /** A restart must not let a token in again, nor let a shard serve that a former copy has stopped. */
+    private boolean hasNewBans(Catalog catalog) {
+        return catalog.revokedTokens().keysAfter(savedVersion).findAny().isPresent()
+                || SetAsideCopy.disputesSince(catalog, savedVersion);
     }
 
     private boolean hasNewDuties(Catalog catalog) {

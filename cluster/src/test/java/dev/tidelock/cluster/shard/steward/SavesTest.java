@@ -7,6 +7,7 @@ import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.State;
 import java.time.Duration;
@@ -51,6 +52,19 @@ class SavesTest {
                 Catalogs.edited(before, edit -> edit.put(new Deployment("q", new State.Running(here.moved(1, 2)))));
 
         assertThat(new Saves("s1", before, clockNanos::get).isDue(after, true)).isTrue();
+    }
+
+    @Test
+    void aCopyThatStopsItsShardIsSavedAtOnce() {
+        var copy = new SetAsideCopy("id", "s2", 1, "folder", List.of("q"), 0);
+        Catalog reported = Catalogs.edited(saved, edit -> copy.record(edit, false));
+        Catalog disputed = Catalogs.edited(
+                saved, edit -> copy.disputingAfter(saved.version()).record(edit, false));
+
+        assertThat(new Saves("s1", saved, clockNanos::get).isDue(disputed, true))
+                .isTrue();
+        assertThat(SetAsideCopy.disputesSince(reported, saved.version())).isFalse();
+        assertThat(SetAsideCopy.disputesSince(disputed, disputed.version())).isFalse();
     }
 
     @Test
