@@ -15,7 +15,7 @@ public final class Release {
      * next, and writes as before until the catalog names that. docs/architecture.md has the rules.
      */
     public static int newestLevel() {
-        return 3;
+        return 4;
     }
 
     private Release() {}

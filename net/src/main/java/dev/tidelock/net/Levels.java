@@ -17,6 +17,9 @@ public record Levels(int required, int newest) {
     /** That of release 0.6.0. From it on, the facts in logs are written by their types, and not as texts or signed numbers. */
     public static final int TYPED = 3;
 
+    /** That of release 0.7.0. */
+    public static final int FOURTH = 4;
+
     public static final Levels ONLY_FIRST = new Levels(FIRST, FIRST);
 
     public boolean canRead(Levels other) {
