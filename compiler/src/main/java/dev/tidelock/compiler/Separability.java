@@ -28,11 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a connector means the same in partitions as it does whole, and how the puts at its ports find their partitions. Order,
- * capacity and fairness always hold only within one, and are not judged.
+ * capacity and fairness always hold only within one, and are not judged. Each kind of channel is accepted only where it is shown to be safe.
  */
 public final class Separability {
     private static final Pattern STEP =
             Pattern.compile("\\s*(?:\\.\\s*(?<plain>[A-Za-z_]\\w*)|\\[\\s*(['\"])(?<quoted>[^'\".\\\\]+)\\2\\s*])");
+
+    /** @param origin where the part is declared, or the empty string */
+    private record Objection(String text, String origin) {
+        String inWords() {
+            return origin.isEmpty() ? text : text + " (" + origin + ")";
+        }
+    }
 
     private final Connector connector;
     private final @Nullable String key;
@@ -71,22 +78,47 @@ public final class Separability {
     }
 
     /**
-     * Without a key, a caller listens only in its name's partition, and a service's put goes to that of the service's name. A stamped
-     * port is taken for a service's only beside another, whose requests do not go straight to a mailbox.
+     * Without a key, a caller listens only in its name's partition, and any put goes to that of its writer's name. So a port may lead to a
+     * mailbox only if it is stamped, and its items get there as they are, for their own writer, or as the outcome of their own job.
      */
     private Stream<String> strayReplies() {
-        if (key != null) {
+        Set<Integer> stamped = firstInputs(Primitive.Stamp.class).collect(Collectors.toSet());
+        if (key != null || stamped.isEmpty()) {
             return Stream.empty();
         }
-        BitSet toMailboxes =
-                reached(Multimaps.invertFrom(onward, ArrayListMultimap.create()), firstInputs(Primitive.Mailbox.class));
-        Set<Integer> stamped = firstInputs(Primitive.Stamp.class).collect(Collectors.toSet());
-        boolean asksService = stamped.stream().anyMatch(node -> !toMailboxes.get(node));
+        ListMultimap<Integer, Integer> back = Multimaps.invertFrom(onward, ArrayListMultimap.create());
+        BitSet straight = reached(back, firstInputs(Primitive.Mailbox.class));
+        BitSet forOthers = reached(
+                back,
+                connector.channels().stream()
+                        .filter(channel -> mayReaddress(channel, straight))
+                        .flatMap(channel -> channel.inputs().stream()));
+        BitSet anyhow = reached(backPastJobs(), firstInputs(Primitive.Mailbox.class));
+        // Requests that lead to no mailbox are answered at another port, which may be any.
+        boolean asksService = stamped.stream().anyMatch(node -> !anyhow.get(node));
         return ports(Operation.PUT)
-                .filter(port -> toMailboxes.get(port.node()))
-                .filter(port -> stamped.contains(port.node()) ? asksService : !stamped.isEmpty())
+                .filter(port -> anyhow.get(port.node()))
+                .filter(port -> !stamped.contains(port.node()) || forOthers.get(port.node()) || asksService)
                 .map(port -> "replies that are put at " + port.name()
-                        + " could miss their caller's partition, since without --key the service's name picks theirs");
+                        + " could miss their caller's partition, since without --key their writer's name picks theirs");
+    }
+
+    private static boolean mayReaddress(Channel channel, BitSet toMailboxes) {
+        if (channel.primitive() instanceof Primitive.Mailbox mailbox && !"client".equals(fieldRead(mailbox.key()))) {
+            return true;
+        }
+        return !(channel.primitive() instanceof Primitive.Stamp || channel.primitive() instanceof Primitive.Jobs)
+                && alteredOutputs(channel).anyMatch(toMailboxes::get);
+    }
+
+    /** A job stays in the partition of its {@code in}. */
+    private ListMultimap<Integer, Integer> backPastJobs() {
+        ListMultimap<Integer, Integer> back = Multimaps.invertFrom(onward, ArrayListMultimap.create());
+        connector.channels().stream()
+                .filter(channel -> channel.primitive() instanceof Primitive.Jobs)
+                .forEach(jobs -> jobs.outputs()
+                        .forEach(node -> back.put(node, jobs.inputs().getFirst())));
+        return back;
     }
 
     private Stream<Integer> firstInputs(Class<? extends Primitive> kind) {
@@ -97,17 +129,53 @@ public final class Separability {
 
     /** In words, the parts that would mean something else in partitions. */
     public List<String> objections() {
-        return Streams.concat(
-                        strayReplies(),
-                        connector.channels().stream()
-                                .flatMap(channel ->
-                                        objection(channel).map(text -> text + " (" + channel.origin() + ")").stream()),
-                        strayResults.stream()
-                                .map(
-                                        port -> "results that are put at " + port
-                                                + " could miss their job's partition, since that port leads elsewhere too, and so is not routed by ticket"))
+        return allObjections().map(Objection::inWords).distinct().toList();
+    }
+
+    /** Those of them that a connector which already runs in the same partitions does not have. */
+    public List<String> objectionsBeyond(Connector running) {
+        Set<String> known = new Separability(running, key)
+                .allObjections()
+                .map(Objection::text)
+                .collect(Collectors.toSet());
+        return allObjections()
+                .filter(objection -> !known.contains(objection.text()))
+                .map(Objection::inWords)
                 .distinct()
                 .toList();
+    }
+
+    private Stream<Objection> allObjections() {
+        Meetings meetings = new Meetings(connector);
+        BitSet used = reached(
+                backPastJobs(),
+                Stream.concat(
+                        ports(Operation.TAKE).map(Connector.Port::node),
+                        connector.channels().stream().flatMap(Separability::controlInputs)));
+        return Streams.concat(
+                strayReplies().map(text -> new Objection(text, "")),
+                connector.channels().stream()
+                        .flatMap(channel -> objection(channel, meetings).or(() -> permits(channel, used)).stream()
+                                .map(text -> new Objection(text, channel.origin()))),
+                strayResults.stream()
+                        .map(port -> new Objection(
+                                "results that are put at " + port
+                                        + " could miss their job's partition, since that port leads elsewhere too, and so is not routed by ticket",
+                                "")));
+    }
+
+    /** The inputs whose items act on a buffer, and are not kept in it. */
+    private static Stream<Integer> controlInputs(Channel channel) {
+        return channel.primitive() instanceof Primitive.Jobs
+                ? channel.inputs().stream().skip(1)
+                : keyInputs(channel);
+    }
+
+    /** A buffer whose items are only discarded is there for its places. */
+    private Optional<String> permits(Channel channel, BitSet used) {
+        return Wiring.isBuffer(channel) && channel.outputs().stream().noneMatch(used::get)
+                ? Optional.of("each partition would have its own permits in the buffer" + at(channel))
+                : Optional.empty();
     }
 
     /** The put ports whose items reach only the {@code result} of a {@code jobs}. */
@@ -223,24 +291,58 @@ public final class Separability {
         };
     }
 
-    private Optional<String> objection(Channel channel) {
-        String at = Wiring.ends(channel).stream()
+    private String at(Channel channel) {
+        return Wiring.ends(channel).stream()
                 .limit(2)
                 .map(connector.nodes()::get)
                 .collect(Collectors.joining(" and ", " at ", ""));
+    }
+
+    private Optional<String> objection(Channel channel, Meetings meetings) {
         return switch (channel.primitive()) {
-            case Primitive.Fifo fifo
-            when !fifo.initial().isEmpty() ->
-                Optional.of("each partition would have its own initial token of the fifo" + at);
+            // These handle one item at a time, and keep nothing that another key's could meet.
+            case Primitive.Sync _,
+                    Primitive.Stamp _,
+                    Primitive.AsyncDrain _,
+                    Primitive.SyncSpout _,
+                    Primitive.Lossy _,
+                    Primitive.Filter _,
+                    Primitive.Transformer _,
+                    Primitive.Router _,
+                    Primitive.PriorityMerger _,
+                    Primitive.Delay _,
+                    Primitive.Log _,
+                    Primitive.Mailbox _,
+                    Primitive.InletCheck _,
+                    Primitive.ResultCheck _ -> Optional.empty();
+            case Primitive.SyncDrain _ -> unlessOfOneOrigin(channel, channel.inputs(), meetings);
+            case Primitive.Fifo fifo ->
+                fifo.initial().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of("each partition would have its own initial token of the fifo" + at(channel));
             case Primitive.Rules automaton
-            when !automaton.cells().isEmpty() -> Optional.of("each partition would have its own cell" + at);
+            when !automaton.cells().isEmpty() -> Optional.of("each partition would have its own cell" + at(channel));
+            // Its pool is named instead.
+            case Primitive.Rules automaton when automaton.picksFromPool() -> Optional.empty();
+            case Primitive.Rules automaton ->
+                automaton.rules().stream()
+                        .map(rule -> rule.inputs().stream()
+                                .map(channel.inputs()::get)
+                                .toList())
+                        .flatMap(inputs -> unlessOfOneOrigin(channel, inputs, meetings).stream())
+                        .findFirst();
             case Primitive.Join join -> unlessKeyedAlike(channel, join, join.inputs());
-            case Primitive.Bag bag when bag.cancels() -> unlessKeyedAlike(channel, bag, 1);
+            case Primitive.Bag bag -> bag.cancels() ? unlessKeyedAlike(channel, bag, 1) : Optional.empty();
             case Primitive.Pool pool ->
                 Optional.of("a request would meet only its own partition's items of " + pool.source());
-            case Primitive.Jobs jobs when !jobs.key().isEmpty() -> unlessKeyedAlike(channel, jobs, 1);
-            default -> Optional.empty();
+            case Primitive.Jobs jobs -> jobs.key().isEmpty() ? Optional.empty() : unlessKeyedAlike(channel, jobs, 1);
         };
+    }
+
+    private Optional<String> unlessOfOneOrigin(Channel channel, List<Integer> inputs, Meetings meetings) {
+        return meetings.haveOneOrigin(inputs)
+                ? Optional.empty()
+                : Optional.of("the items that must meet" + at(channel) + " could lie in different partitions");
     }
 
     /** @param inputs so many of its first inputs take the items */

@@ -3,6 +3,7 @@ package dev.tidelock.compiler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.keys.Routing;
+import dev.tidelock.model.Connector;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +41,68 @@ class SeparabilityTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            variable(a, b)                 | its own cell at a and b
-            fifofull<1>(a, b)              | its own initial token
-            sequencer(a, b)                | its own initial token
+            variable(a, b)                 | its own cell at a and b | 1
+            fifofull<1>(a, b)              | its own initial token   | 1
+            sequencer(a, b)                | its own initial token   | 4
             """)
-    void cellsAndTokensAreNamed(String channel, String objection) {
+    void cellsAndTokensAreNamed(String channel, String objection, int inAll) {
         assertThat(of("t(a, b) { " + channel + " }", "id").objections())
+                .hasSize(inAll)
+                .filteredOn(text -> text.contains(objection))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            binop<"[a, b]">(a, b, out)                                              | must meet
+            fifo<4>(a, x) fifo<4>(b, y) binop<"[a, b]">(x, y, out)                  | must meet
+            sync(a, out) syncdrain(a, b)                                            | must meet
+            sync(a, x) sync(b, x) sync(b, y) syncdrain(x, y) sync(x, out)           | must meet
+            sync(a, out) syncspout(x, y) syncdrain(a, x) syncdrain(b, y)            | must meet
+            sync(a, out) sync(b, out) delay<"1h", 2>(a, back) syncdrain(back, back) | its own permits
+            sync(a, out) fifo<2>(b, x) delay<"1h", 2>(x, y) syncdrain(y, y)         | its own permits
+            sync(a, x) sync(b, x) transformer<"1">(x, y) binop<"[a, b]">(x, y, out) |
+            sync(a, x) sync(b, x) filter<"true">(x, y) syncdrain(x, y) sync(x, out) |
+            prioritymerger(a, b, x) fifo<4>(x, y) xrouter(y, out, z) syncdrain(z, z) |
+            asyncdrain(a, b) lossy(a, out)                                          |
+            """)
+    void itemsMeetOnlyTheirOwnCopiesAndNoBufferHoldsPermits(String body, @Nullable String objection) {
+        List<String> found = of("t(a, b, out) { " + body + " }", "id").objections();
+
+        if (objection == null) {
+            assertThat(found).isEmpty();
+        } else {
+            assertThat(found).isNotEmpty().allMatch(text -> text.contains(objection));
+        }
+    }
+
+    @Test
+    void aPartThatAlreadyRunsIsNotNamedAgain() {
+        String pair = "binop<\"[a, b]\">(a, b, out)";
+        Connector running = Plans.compile("t(a, b, out) { " + pair + " }");
+
+        assertThat(of("t(a, b, out, c, d) {\nfifo<4>(c, d) " + pair + " }", "id")
+                        .objectionsBeyond(running))
+                .isEmpty();
+        assertThat(of("t(a, b, out, c, d) { variable(c, d) " + pair + " }", "id")
+                        .objectionsBeyond(running))
                 .singleElement()
                 .asString()
-                .contains(objection);
+                .contains("its own cell");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            stamp(answer, x) transformer<"value.value">(x, m) filter<"false">(asked, m)
+            transformer<"value.value">(asked, m) fifo<4>(answer, requests)
+            jobs<"", "1s", 2, 9>(answer, w, r, m, m) sync(w, r) fifo<4>(asked, requests)
+            """)
+    void repliesAreSafeOnlyWhereTheyAreShownToBeTheirWritersOwn(String way) {
+        String text = "t(ask, answer, reply, unclaimed) { stamp(ask, asked) " + way
+                + " mailbox<\"value.client\", \"1h\", 9>(m, reply, unclaimed) }";
+
+        assertThat(of(text.replace("requests", "unclaimed"), null).objections())
+                .anyMatch(objection -> objection.contains("could miss their caller's partition"));
     }
 
     @Test

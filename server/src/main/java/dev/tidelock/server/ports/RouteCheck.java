@@ -21,7 +21,7 @@ final class RouteCheck {
         own = PartitionNames.indexOf(client.connector());
     }
 
-    /** Null if every put does. A result is not checked, since another partition takes its ticket for a past one. */
+    /** Null if every put does. */
     static @Nullable RouteCheck of(PortClient client, Route route) {
         Partitioning partitioning = route.partitioning();
         if (partitioning == null || route.operation() != Operation.PUT) {
@@ -29,9 +29,10 @@ final class RouteCheck {
         }
         var check = new RouteCheck(client, partitioning.routing(client.port()));
         return switch (check.routing.by()) {
-            case TICKET, NAMED -> null;
+            // No library routes at such a port, so one that does has opened before a change.
+            case NAMED -> client.open().getPartitionEpoch() == 0 ? null : check;
             case WRITER -> check.routing.partitionOfWriter(client.client()) == check.own ? null : check;
-            case FIELD, ITEM -> check;
+            case FIELD, ITEM, TICKET -> check;
         };
     }
 
@@ -39,7 +40,9 @@ final class RouteCheck {
     @Nullable
     Misroute judge(Value value) {
         int partition = routing.partitionOf(client.client(), value.array(), value.opaque());
-        if (partition == own) {
+        // A writer that names its partition may carry the ticket elsewhere, for a transformer to fetch.
+        boolean named = routing.by() == Routing.By.TICKET && client.open().getPartitionEpoch() == 0;
+        if (partition == own || (partition == Routing.NO_KEY && named)) {
             return null;
         }
         return partition == Routing.NO_KEY

@@ -148,7 +148,7 @@ public final class PartitionDeploys {
 
         private Partitioning divide(int count, @Nullable String key, boolean independent) {
             var separability = new Separability(request.connector(), key);
-            List<String> objections = independent ? List.of() : separability.objections();
+            List<String> objections = independent ? List.of() : newObjections(separability, count);
             if (!objections.isEmpty()) {
                 throw Refusals.of(
                         whole + " would mean something else in partitions",
@@ -156,6 +156,21 @@ public final class PartitionDeploys {
                         "accept that with --independent");
             }
             return separability.partitioning(count, 0);
+        }
+
+        /** A part that already runs in these partitions was accepted once, if only by an earlier release. */
+        private List<String> newObjections(Separability separability, int count) {
+            List<String> objections = separability.objections();
+            return objections.isEmpty()
+                    ? objections
+                    : running.stream()
+                            .map(Deployment::layout)
+                            .filter(layout ->
+                                    separability.partitioning(count, 0).dividesLike(layout.partitioning()))
+                            .max(Comparator.comparingLong(Layout::id))
+                            .map(layout -> writer.definition(layout.id()))
+                            .map(definition -> separability.objectionsBeyond(definition.connector()))
+                            .orElse(objections);
         }
 
         Optional<Deploy.Reply> answer() {
