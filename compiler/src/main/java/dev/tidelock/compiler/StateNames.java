@@ -48,6 +48,11 @@ public final class StateNames {
         return buffer.substring(0, buffer.indexOf(ARROW));
     }
 
+    public static String lastNode(String buffer) {
+        int number = buffer.indexOf('~');
+        return buffer.substring(buffer.indexOf(ARROW) + ARROW.length(), number < 0 ? buffer.length() : number);
+    }
+
     private String firstName(List<Integer> nodes) {
         return nodes.isEmpty() ? "" : wiring.name(nodes.getFirst());
     }

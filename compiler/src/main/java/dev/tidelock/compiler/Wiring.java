@@ -17,7 +17,6 @@ public final class Wiring {
     private final int[] readerCounts;
     private final int[] lastReaders;
     private final BitSet nodesWithPorts = new BitSet();
-    private final BitSet regionsWithReasons = new BitSet();
 
     public Wiring(Connector connector) {
         this.connector = connector;
@@ -44,12 +43,6 @@ public final class Wiring {
         }
         regionCount = count;
         connector.ports().forEach(port -> nodesWithPorts.set(port.node()));
-        for (Channel channel : connector.channels()) {
-            if (channel.primitive() instanceof Primitive.Lossy
-                    || channel.primitive() instanceof Primitive.PriorityMerger) {
-                regionsWithReasons.set(region(channel));
-            }
-        }
     }
 
     public static boolean isBuffer(Channel channel) {
@@ -96,11 +89,6 @@ public final class Wiring {
     /** For a buffer, the region that writes to its first input. */
     public int region(Channel channel) {
         return regions[firstNode(channel)];
-    }
-
-    /** Whether the node's region may lose an item or pass over a priority, for which it needs exact reasons. */
-    public boolean needsReasons(int node) {
-        return regionsWithReasons.get(regions[node]);
     }
 
     /** Whether the node has no port and only hands items from one channel to one other. */

@@ -29,6 +29,7 @@ import dev.tidelock.cluster.control.deploy.LetterReleases;
 import dev.tidelock.cluster.control.deploy.PartitionDeploys;
 import dev.tidelock.cluster.control.deploy.Partitions;
 import dev.tidelock.cluster.control.deploy.Purges;
+import dev.tidelock.cluster.control.deploy.Resettlement;
 import dev.tidelock.cluster.control.deploy.Undeploys;
 import dev.tidelock.cluster.control.level.Upgrades;
 import dev.tidelock.cluster.control.move.Balancing;
@@ -475,6 +476,10 @@ public final class Controller implements Copy.CatalogDuty {
         threads.execute(() -> {
             Waiting.result(checkedViews);
             balancing.run();
+        });
+        threads.execute(() -> {
+            Waiting.result(checkedViews);
+            new Resettlement(writer, deployer).run();
         });
         threads.execute(() -> hailTheAbsent(writer, roster));
         threads.execute(() -> {

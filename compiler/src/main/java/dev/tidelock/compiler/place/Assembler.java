@@ -17,6 +17,7 @@ import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Fragment.Atom;
+import dev.tidelock.model.Need;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
@@ -72,7 +73,7 @@ final class Assembler {
     }
 
     Plan assemble(String name, long deployment, boolean inheritsDeadLetters) {
-        KeyedPlaces keyedPlaces = new KeyedPlaces(wiring, shards, nodeShards);
+        KeyedPlaces keyedPlaces = new KeyedPlaces(wiring, chains, shards, nodeShards);
         keyedPlaces.moveServedPorts();
         wiring.connector.ports().forEach(this::addPort);
         AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
@@ -152,7 +153,7 @@ final class Assembler {
         int writerShard = nodeShards[chain.from()];
         int readerShard = nodeShards[chain.to()];
         if (!chains.maySplit(chain)) {
-            writerShard = wiring.needsReasons(chain.from()) ? writerShard : readerShard;
+            writerShard = nodeShards[chains.anchor(chain)];
             readerShard = writerShard;
         }
         String name = names.buffer(chain.from(), chain.to());
@@ -178,7 +179,7 @@ final class Assembler {
                 regionsWithExpressions.set(draft.region);
                 entrance = checked;
             }
-            draft.decidesAtBuffer |= KeyedPlaces.decidesItsInputs(keyed);
+            draft.decidesAtBuffer |= Need.atEnd(keyed, input).contains(Need.OWN_DECISIONS);
             draft.addEnd(End.Kind.PUSH, endNames.next(), entrance);
         }
         for (int output = 0; output < channel.outputs().size(); output++) {

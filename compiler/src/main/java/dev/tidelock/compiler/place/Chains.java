@@ -1,5 +1,6 @@
 package dev.tidelock.compiler.place;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.tidelock.compiler.Wiring;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +41,7 @@ public final class Chains {
     private record Link(int before, int fifo, List<Integer> nodes) {}
 
     private final Wiring wiring;
+    private final Supplier<RegionNeeds> needs;
     private final List<Chain> chains = new ArrayList<>();
     private final BitSet innerNodes = new BitSet();
 
@@ -48,6 +51,7 @@ public final class Chains {
 
     private Chains(Wiring wiring, Predicate<Link> fusible) {
         this.wiring = wiring;
+        needs = Suppliers.memoize(() -> new RegionNeeds(wiring));
         int[] fifos = IntStream.range(0, wiring.connector.channels().size())
                 .filter(channel -> Wiring.isFifo(wiring.channel(channel)))
                 .toArray();
@@ -110,7 +114,16 @@ public final class Chains {
 
     /** A split buffer's halves lag behind each other, and a stale "full" or "empty" must never serve as a reason. */
     boolean maySplit(Chain chain) {
-        return !wiring.needsReasons(chain.from()) && !wiring.needsReasons(chain.to());
+        return !needs.get().needsExactCredit(chain.from()) && !needs.get().needsExactCredit(chain.to());
+    }
+
+    /** The node beside which a buffer lies that may not be split. It cuts the region at its other end, if that lies elsewhere. */
+    int anchor(Chain chain) {
+        boolean writerIsUncut = needs.get().forbidsCut(chain.from());
+        if (writerIsUncut != needs.get().forbidsCut(chain.to())) {
+            return writerIsUncut ? chain.from() : chain.to();
+        }
+        return needs.get().needsExactCredit(chain.from()) ? chain.from() : chain.to();
     }
 
     private static boolean keepsPins(Wiring wiring, Link link, int[] pins) {

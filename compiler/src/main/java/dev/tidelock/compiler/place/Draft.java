@@ -15,7 +15,7 @@ final class Draft {
     final List<End> ends = new ArrayList<>();
     final List<Cut> cuts = new ArrayList<>();
 
-    /** See {@link KeyedPlaces#decidesItsInputs}. */
+    /** See {@link dev.tidelock.model.Need#OWN_DECISIONS}. */
     boolean decidesAtBuffer;
 
     Draft(int region, int shard) {

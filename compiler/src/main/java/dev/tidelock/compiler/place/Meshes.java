@@ -11,8 +11,8 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Need;
 import dev.tidelock.model.Neighbourhood;
-import dev.tidelock.model.Primitive;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,22 +72,10 @@ public final class Meshes {
                         meshes.getOrDefault(fragment.region(), Map.of()).get(fragment.shard())));
     }
 
-    /**
-     * Each step of a mesh needs a source, whose home decides it, and may depend only on what it touches. Priorities can depend on the
-     * whole region, and only a join's own shard knows its room.
-     */
-    private static boolean hasOnlyLocalRules(Fragment fragment) {
-        return fragment.atoms().stream().allMatch(atom -> switch (atom.primitive()) {
-            case Primitive.Sync _,
-                    Primitive.SyncDrain _,
-                    Primitive.AsyncDrain _,
-                    Primitive.Filter _,
-                    Primitive.Lossy _,
-                    Primitive.Transformer _,
-                    Primitive.Router _ -> true;
-            case Primitive.InletCheck check -> !(check.buffer() instanceof Primitive.Join);
-            default -> false;
-        });
+    /** Each step of a mesh needs a source, whose home decides it, and may depend only on what it touches. */
+    static boolean hasOnlyLocalRules(Fragment fragment) {
+        return fragment.atoms().stream()
+                .noneMatch(atom -> Need.of(atom.primitive()).contains(Need.ROOT));
     }
 
     /** The fragments are connected, so a tree would have one pair of neighbours fewer than fragments. */

@@ -4,13 +4,15 @@ import dev.tidelock.compiler.DisjointSets;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Need;
 import dev.tidelock.model.Primitive;
-import dev.tidelock.model.Racks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** The regions that placement may not cut: that of a bag's output, and those of all the ends of a pool. Their searches read a whole table. */
 final class RackRegions {
@@ -20,7 +22,7 @@ final class RackRegions {
     RackRegions(Wiring wiring) {
         this.wiring = wiring;
         racks = wiring.keyedBuffers().stream()
-                .filter(channel -> Racks.isRack(channel.primitive()))
+                .filter(channel -> !nodes(channel).isEmpty())
                 .toList();
     }
 
@@ -29,10 +31,7 @@ final class RackRegions {
         if (racks.isEmpty()) {
             return;
         }
-        DisjointSets groups = new DisjointSets(wiring.regionCount);
-        racks.forEach(rack -> nodes(rack)
-                .forEach(node -> groups.join(
-                        wiring.region(node), wiring.region(rack.outputs().getFirst()))));
+        DisjointSets groups = groups();
         Map<Integer, Channel> byGroup = new HashMap<>();
         racks.forEach(rack ->
                 byGroup.putIfAbsent(groups.find(wiring.region(rack.outputs().getFirst())), rack));
@@ -56,6 +55,52 @@ final class RackRegions {
         }
     }
 
+    /**
+     * Puts the racks' regions on one shard wherever a buffer between them may be neither split nor cut off, and returns them in such
+     * groups. The rules yield, and the more durable shard wins.
+     */
+    DisjointSets gather(Chains chains, Shards shards, int[] nodeShards) {
+        DisjointSets groups = groups();
+        Set<Integer> regions = racks.stream()
+                .flatMap(rack -> nodes(rack).stream())
+                .map(wiring::region)
+                .collect(Collectors.toSet());
+        for (Chains.Chain chain : chains.all()) {
+            int writer = wiring.region(chain.from());
+            int reader = wiring.region(chain.to());
+            if (regions.contains(writer) && regions.contains(reader) && !chains.maySplit(chain)) {
+                groups.join(writer, reader);
+                if (nodeShards[chain.from()] != nodeShards[chain.to()]) {
+                    move(
+                            groups,
+                            chain.to(),
+                            shards.safer(nodeShards[chain.to()], nodeShards[chain.from()]),
+                            nodeShards);
+                }
+            }
+        }
+        return groups;
+    }
+
+    /** Moves all the regions in that node's group. */
+    void move(DisjointSets groups, int member, int shard, int[] nodeShards) {
+        int group = groups.find(wiring.region(member));
+        for (int node = 0; node < nodeShards.length; node++) {
+            if (groups.find(wiring.region(node)) == group) {
+                nodeShards[node] = shard;
+            }
+        }
+    }
+
+    /** The regions of each rack, joined. */
+    private DisjointSets groups() {
+        DisjointSets groups = new DisjointSets(wiring.regionCount);
+        racks.forEach(rack -> nodes(rack)
+                .forEach(node -> groups.join(
+                        wiring.region(node), wiring.region(rack.outputs().getFirst()))));
+        return groups;
+    }
+
     /** A buffer that cannot be split lies on one shard, and so may cut the region at its other end. */
     void requireUncut(IntPredicate isCut) {
         for (Channel rack : racks) {
@@ -69,9 +114,7 @@ final class RackRegions {
     }
 
     private static List<Integer> nodes(Channel rack) {
-        return rack.primitive() instanceof Primitive.Pool
-                ? Wiring.ends(rack)
-                : rack.outputs().subList(0, 1);
+        return RegionNeeds.nodesWith(Need.NO_CUT, rack);
     }
 
     private static PlanException refusal(Channel rack, String cause) {

@@ -39,6 +39,11 @@ final class Shards {
         return slot(shard).siteDurable();
     }
 
+    /** The first, unless only the second has copies at several sites. */
+    int safer(int first, int second) {
+        return isSiteDurable(first) && !isSiteDurable(second) ? second : first;
+    }
+
     /** The shards of one kind at a site, or at any if it is null, least loaded first. Never empty. */
     List<ShardSlot> matching(@Nullable String site, boolean siteDurable) {
         List<ShardSlot> matching = preferred.stream()

@@ -16,6 +16,7 @@ import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Need;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ public abstract class Region {
                         && !fragment.atoms().stream().allMatch(Region::onlyPassesOn));
         this.needsReasons = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
-                .anyMatch(atom -> atom instanceof Primitive.Lossy || atom instanceof Primitive.PriorityMerger);
+                .anyMatch(atom -> Need.of(atom).contains(Need.EXACT_CREDIT));
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)

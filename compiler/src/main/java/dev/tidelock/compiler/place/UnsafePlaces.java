@@ -1,0 +1,67 @@
+package dev.tidelock.compiler.place;
+
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.StateNames;
+import dev.tidelock.compiler.Wiring;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Need;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/** Finds where a stored plan does not meet its channels' {@linkplain Need needs}, as one of an earlier release may not. */
+public final class UnsafePlaces {
+    private UnsafePlaces() {}
+
+    /**
+     * In words.
+     *
+     * @param isSiteDurable of a shard, as the plan numbers it
+     */
+    public static List<String> in(Connector connector, Plan plan, IntPredicate isSiteDurable) {
+        List<String> found = new ArrayList<>();
+        plan.parts().stream()
+                .flatMap(part -> part.fragments().stream())
+                .filter(fragment -> fragment.neighbourhood() != null && !Meshes.hasOnlyLocalRules(fragment))
+                .forEach(fragment -> found.add("region " + fragment.region() + " is a mesh, but needs a root"));
+
+        Wiring wiring = new Wiring(connector);
+        RegionNeeds needs = new RegionNeeds(wiring);
+        Map<String, Integer> nodes = new HashMap<>();
+        connector.nodes().forEach(name -> nodes.put(name, nodes.size()));
+        Map<String, Buffer> buffers = new HashMap<>();
+        plan.parts().forEach(part -> part.buffers().forEach(buffer -> buffers.put(buffer.name(), buffer)));
+        for (Buffer buffer : buffers.values()) {
+            Integer from = nodes.get(StateNames.firstNode(buffer.name()));
+            Integer to = nodes.get(StateNames.lastNode(buffer.name()));
+            if (from == null || to == null) {
+                // Dead letters flow in no step of the connector's own.
+                continue;
+            }
+            if (buffer.writerShard() != buffer.readerShard()
+                    && (needs.needsExactCredit(from) || needs.needsExactCredit(to))) {
+                found.add(buffer.name() + " is split, but a step may rest on its being full or empty");
+            }
+            if (buffer.keyed() != null
+                    && isSiteDurable.test(buffer.readerShard())
+                    && wiring.keyedBuffers().stream()
+                            .filter(channel -> channel.primitive().equals(buffer.keyed())
+                                    && channel.inputs().getFirst().equals(from))
+                            .anyMatch(channel -> hasNodeAtSeveralSites(channel, plan, isSiteDurable))) {
+                found.add(buffer.name() + " lies at one site, which its own nodes do not ask for");
+            }
+        }
+        return found;
+    }
+
+    private static boolean hasNodeAtSeveralSites(Channel buffer, Plan plan, IntPredicate isSiteDurable) {
+        return RegionNeeds.nodesWith(Need.NO_CUT, buffer).isEmpty()
+                && Wiring.ends(buffer).stream()
+                        .anyMatch(node ->
+                                !isSiteDurable.test(plan.nodes().get(node).shard()));
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tidelock.compiler.place;
+
+import static dev.tidelock.compiler.Plans.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Plans;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Neighbourhood;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.PlacementRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Plans meet what their channels need, and a stored one that does not is found. */
+class NeedsTest {
+    private static final int AT_ONE_SITE = 9;
+    private static final String SORTED = """
+            t(request, far, near) {
+              bag<9>(request, x) filter<"value.far">(x, f) fifo<9>(f, far) filter<"!value.far">(x, n) fifo<9>(n, near)
+            }""";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cancellablejobs<"value", "1h", 3, 9>(x, out, other, out, out, other, out) | false
+            cancellablejobs<"value", "1h", 3, 9>(other, out, other, out, out, x, out) | false
+            cancellablebag<"value", 9>(x, out, other, out)                            | false
+            join<"value", "1h", 9>(x, other, out, out)                                | false
+            jobs<"value", "1h", 3, 9>(x, out, other, out, out)                        | true
+            """)
+    void aBufferThatDecidesItsInputsKeepsTheirRegionATree(String buffer, boolean mesh) {
+        Connector connector = Plans.compile("t(in, other, out) { sync(in, x) " + buffer + " }");
+        Plan plan = Meshes.wherePossible(Plans.plan(connector, at("in", "b"), at("*", "a")));
+
+        assertThat(Plans.fragments(plan).stream().anyMatch(fragment -> fragment.neighbourhood() != null))
+                .isEqualTo(mesh);
+        assertThat(flaws(connector, plan)).isEmpty();
+        Plan meshed = plan.withFragments(fragment ->
+                fragment.cuts().isEmpty() ? fragment : fragment.in(new Neighbourhood(List.of(), List.of())));
+        assertThat(flaws(connector, meshed)).hasSize(mesh ? 0 : 1);
+    }
+
+    @Test
+    void aBagAtOneSiteTakesNoOtherBufferThere() {
+        Connector connector = Plans.compile("""
+                t(order, work, result, done, slot, yard, cancel, gone) {
+                  cancellablejobs<"value", "1h", 3, 9>(order, work, result, done, done, cancel, gone)
+                  cancellablebag<"value", 9>(slot, yard, cancel, gone)
+                }""");
+        List<ShardSlot> slots = new ArrayList<>(Plans.cluster(9));
+        slots.add(new ShardSlot(AT_ONE_SITE, "c", "m2", true, 0));
+        Plan plan = Planner.plan(
+                "t", 1, connector, List.of(new PlacementRule("yard", "c", "site", false), at("*", "a")), slots);
+
+        assertThat(Plans.buffers(plan)).noneMatch(buffer -> buffer.readerShard() == AT_ONE_SITE);
+        assertThat(flaws(connector, plan)).isEmpty();
+        Plan weakened = withBuffers(
+                plan, buffer -> new Buffer(buffer.name(), 9, List.of(), AT_ONE_SITE, AT_ONE_SITE, buffer.keyed()));
+        assertThat(flaws(connector, weakened)).singleElement().asString().startsWith("order->work lies at one site");
+    }
+
+    @Test
+    void aBufferThatCouldHoldBackOnlySomeOfABagsItemsIsNotSplit() {
+        Connector connector = Plans.compile(SORTED);
+        Plan plan = Plans.plan(connector, at("far", "b"), at("*", "a"));
+
+        assertThat(isSplit(plan, "f->far")).isFalse();
+        assertThat(flaws(connector, plan)).isEmpty();
+        Plan split = withBuffers(
+                plan, buffer -> buffer.name().equals("f->far") ? new Buffer("f->far", 9, List.of(), 0, 1) : buffer);
+        assertThat(flaws(connector, split)).singleElement().asString().startsWith("f->far is split");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            pool<"value", "true", 9>(other, never, x, f)
+            xrouter(x, f, other)
+            """)
+    void oneThatTreatsAllAlikeIs(String way) {
+        Connector connector =
+                Plans.compile("t(request, other, far) { bag<9>(request, x) " + way + " fifo<9>(f, far) }");
+
+        assertThat(isSplit(Plans.plan(connector, at("far", "b"), at("*", "a")), "f->far"))
+                .isTrue();
+    }
+
+    @Test
+    void twoBagsWithSuchABufferBetweenThemShareAShard() {
+        Connector connector = Plans.compile(SORTED.replace("request, far, near", "request, other, out, near")
+                .replace("}", "bag<9>(other, y) binop<\"a\">(y, far, out) }"));
+        Plan plan = Plans.plan(connector, at("out", "b"), at("request", "a"), at("x", "a"));
+
+        assertThat(isSplit(plan, "f->far")).isFalse();
+        assertThat(flaws(connector, plan)).isEmpty();
+    }
+
+    private static boolean isSplit(Plan plan, String name) {
+        Buffer buffer = Plans.buffers(plan).stream()
+                .filter(each -> each.name().equals(name))
+                .findAny()
+                .orElseThrow();
+        return buffer.writerShard() != buffer.readerShard();
+    }
+
+    private static List<String> flaws(Connector connector, Plan plan) {
+        return UnsafePlaces.in(connector, plan, shard -> shard == AT_ONE_SITE);
+    }
+
+    private static Plan withBuffers(Plan plan, UnaryOperator<Buffer> change) {
+        List<Part> parts = plan.parts().stream()
+                .map(part -> new Part(
+                        part.connector(),
+                        part.deployment(),
+                        part.shard(),
+                        part.fragments(),
+                        part.buffers().stream().map(change).toList(),
+                        List.of()))
+                .toList();
+        return new Plan(parts, plan.portShards(), plan.regions(), plan.fragments(), plan.nodes());
+    }
+}
