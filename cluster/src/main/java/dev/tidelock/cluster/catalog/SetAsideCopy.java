@@ -30,10 +30,12 @@ public record SetAsideCopy(
     /** One that stops the shard, since no operator has had that go on after the rollback. To dismiss it is not enough. */
     public static Optional<SetAsideCopy> disputing(Catalog catalog, int shard) {
         return catalog.facts().table(Fact.SET_ASIDE).stream()
-                .filter(copy -> copy.shard == shard
-                        && copy.disputesAfter > 0
-                        && catalog.history().recoveredAt(shard) <= copy.disputesAfter)
+                .filter(copy -> copy.shard == shard && copy.disputes(catalog))
                 .findFirst();
+    }
+
+    private boolean disputes(Catalog catalog) {
+        return disputesAfter > 0 && catalog.history().recoveredAt(shard) <= disputesAfter;
     }
 
     /** Whether one that proves a rollback has been recorded after that version of the catalog. */
@@ -66,6 +68,13 @@ public record SetAsideCopy(
                 known == null
                         ? this
                         : new SetAsideCopy(id, server, shard, folder, known.connectors, known.disputesAfter));
+        // A data shard asks whether it is disputed. The catalog's stop is a fact, which `recover` ends.
+        if (known == null
+                && shard == Shard.CATALOG
+                && disputes(edit.base())
+                && edit.base().whyStopped() == null) {
+            edit.stop("server " + server + " has a former copy with changes that the catalog's log lacks");
+        }
         if (known == null && harmless) {
             edit.set(Fact.DISMISSED, id, true);
         }

@@ -12,9 +12,11 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.replication.ClosedCopy;
 import dev.tidelock.replication.raft.History;
 import dev.tidelock.replication.raft.Members;
+import dev.tidelock.replication.storage.DamagedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +68,9 @@ public final class SetAsideFolders {
     /** By shard, the latest view that made this server a member, of those from before the present look. */
     private final Map<Integer, Catalog> memberIn = new HashMap<>();
 
+    /** Those of {@link #known} whose reading failed for a cause that may pass. */
+    private final Set<Path> unread = new HashSet<>();
+
     private Map<Path, Optional<Found>> known = Map.of();
     private volatile List<Found> found = List.of();
 
@@ -98,7 +103,8 @@ public final class SetAsideFolders {
             for (Path path : folder.disk().list(folder.groups())) {
                 Matcher name = NAME.matcher(path.getFileName().toString());
                 if (name.matches() && (name.group(2) != null || isUnused.test(Integer.parseInt(name.group(1))))) {
-                    now.put(path, known.containsKey(path) ? known.get(path) : read(path, name, catalog));
+                    boolean isRead = known.containsKey(path) && !unread.contains(path);
+                    now.put(path, isRead ? known.get(path) : read(path, name, catalog));
                 }
             }
         } catch (IOException e) {
@@ -106,6 +112,7 @@ public final class SetAsideFolders {
             return;
         }
         known = now;
+        unread.retainAll(now.keySet());
         memberIn.keySet().retainAll(stored);
         noteMember(catalog);
         found = now.values().stream().flatMap(Optional::stream).toList();
@@ -123,12 +130,10 @@ public final class SetAsideFolders {
                 .forEach(shard -> memberIn.put(shard.id(), catalog));
     }
 
-    /** Three copies never start without the third, and a catalog that was rolled back is stopped by the servers' views. */
+    /** Three copies never start without the third. */
     private @Nullable Claim claim(int shard, History log, Catalog catalog) {
         Catalog member = memberIn.get(shard);
-        if (shard == Shard.CATALOG
-                || !Members.of((member == null ? catalog : member).copies(shard))
-                        .isWide()) {
+        if (!Members.of((member == null ? catalog : member).copies(shard)).isWide()) {
             return null;
         }
         // After a restart, no view may say when it was a member. No recovery so far is then known to cover it.
@@ -145,6 +150,7 @@ public final class SetAsideFolders {
         }
         try {
             ClosedCopy copy = ClosedCopy.read(folder.disk(), path);
+            unread.remove(path);
             if (!copy.clusterId().isEmpty() && !catalog.history().clusterIds().contains(copy.clusterId())) {
                 return Optional.empty();
             }
@@ -155,7 +161,12 @@ public final class SetAsideFolders {
             History counted = givenUp ? log.allCommitted() : log;
             return Optional.of(found(path, shard, contents, counted, claim(shard, log, catalog), catalog));
         } catch (IOException e) {
-            LOG.warn("Cannot tell what the copy in {} holds: {}", path, e.getMessage());
+            if (!unread.remove(path)) {
+                LOG.warn("Cannot tell what the copy in {} holds: {}", path, e.getMessage());
+            }
+            if (!(e instanceof DamagedException)) {
+                unread.add(path);
+            }
             return Optional.of(found(path, shard, path.getFileName().toString(), null, null, catalog));
         }
     }

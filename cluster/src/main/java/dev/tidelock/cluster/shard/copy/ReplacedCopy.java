@@ -9,13 +9,14 @@ import dev.tidelock.replication.ClosedCopy;
 import dev.tidelock.replication.raft.History;
 import dev.tidelock.replication.raft.LogReport;
 import dev.tidelock.replication.raft.Members;
+import dev.tidelock.replication.storage.DamagedException;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A copy that the catalog has moved elsewhere. More than three copies can start without one and then replace it. If they were rolled back,
- * that one is the only evidence, so it is compared with its shard before it is deleted.
+ * that one is the only evidence, so it is deleted only once its shard is shown to have all that it does.
  */
 public final class ReplacedCopy {
     /** Says whether a shard has all that a log knows to be committed, or throws if it cannot tell. */
@@ -56,10 +57,10 @@ public final class ReplacedCopy {
         try {
             ClosedCopy files = ClosedCopy.read(folder.disk(), folder.groups().resolve(Shard.groupId(shard)));
             return comparison.isCovered(shard, files.history()) ? Fate.DELETE : Fate.KEEP;
-        } catch (IOException unreadable) {
-            // That is why it was replaced, and it proves nothing.
-            return Fate.DELETE;
-        } catch (ClusterException tooFewAnswer) {
+        } catch (DamagedException damaged) {
+            // What is left of it may still be more than its shard has.
+            return Fate.KEEP;
+        } catch (IOException | ClusterException unreadableOrTooFewAnswer) {
             return Fate.ASK_AGAIN;
         }
     }
