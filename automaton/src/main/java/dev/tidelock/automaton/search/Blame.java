@@ -59,11 +59,16 @@ final class Blame {
             return Failure.of(proof.get().item(), fault(proof.get().failure()));
         }
         int origin = items.isEmpty() ? Circuit.NONE : items.getFirst();
+        List<Integer> stored = suspects.stream().filter(end -> !isPut(end)).toList();
+        Step.Fault fault = fault(failed.failure());
+        // Another writer's value is not this one's to see. Beside stored items, the refusal leaves out all values
+        // anyway.
+        boolean quotesOthers = stored.isEmpty() && suspects.size() > 1;
         return new Failure(
                 isPut(origin) ? Failure.Verdict.GOES : Failure.Verdict.WAITS,
                 origin,
-                suspects.stream().filter(end -> !isPut(end)).toList(),
-                fault(failed.failure()));
+                stored,
+                quotesOthers ? new Step.Fault(fault.expression(), fault.errorWithoutItems()) : fault);
     }
 
     private Optional<Diagnosis.Proof> prove(Evaluation failed, List<Integer> items) {

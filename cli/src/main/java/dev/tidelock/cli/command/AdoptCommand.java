@@ -2,9 +2,13 @@ package dev.tidelock.cli.command;
 
 import dev.tidelock.cluster.api.Membership;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "adopt",
@@ -19,6 +23,14 @@ final class AdoptCommand implements Callable<Integer> {
     @Mixin
     Consent consent;
 
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = {"The authority's folder, whose record of revoked tokens is applied.", RevocationRecord.WHERE
+            })
+    @Nullable
+    Path credentials;
+
     @Mixin
     ClusterOption cluster;
 
@@ -27,11 +39,13 @@ final class AdoptCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        Set<String> revoked = RevocationRecord.read(credentials, cluster);
         consent.acceptRisk(() -> cluster.call("adopt", new Membership.Adopt(false)), "Adopt these folders?");
         try (var _ = Slow.saying("Adopting the folders")) {
             var reply = cluster.call("adopt", new Membership.Adopt(true), Membership.Adopted.class);
             output.report(reply, () -> Output.line(reply.message()));
         }
+        RevocationRecord.apply(revoked, cluster);
         return 0;
     }
 }

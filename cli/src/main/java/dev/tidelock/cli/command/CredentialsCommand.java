@@ -29,10 +29,12 @@ import picocli.CommandLine.Parameters;
         })
 final class CredentialsCommand {
     static final class Folder {
+        static final String DEFAULT = "tidelock-credentials";
+
         @Option(
                 names = "--dir",
                 paramLabel = "DIR",
-                defaultValue = "tidelock-credentials",
+                defaultValue = DEFAULT,
                 description = "The authority's folder; keep it secret. Default: ${DEFAULT-VALUE}")
         Path path;
     }

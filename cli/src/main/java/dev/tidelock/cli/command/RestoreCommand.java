@@ -51,6 +51,16 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--abandon", description = "Give up a restore that was interrupted, and leave the cluster empty.")
     boolean abandon;
 
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = {
+                "The authority's folder, whose record of revoked tokens is applied first.",
+                RevocationRecord.WHERE
+            })
+    @Nullable
+    Path credentials;
+
     @Mixin
     ClusterOption cluster;
 
@@ -86,6 +96,7 @@ final class RestoreCommand implements Callable<Integer> {
                 .findFirst()
                 .orElseThrow(() -> Failure.badInput(directory + " has no backup " + number));
         Manifest manifest = readWhole(folder, entry, progress);
+        RevocationRecord.apply(RevocationRecord.read(credentials, cluster), cluster);
         Restore.Reply reply;
         try (Tidelock connection = cluster.connect()) {
             Output.note("Restoring backup %d, of %s...".formatted(entry.number(), Progress.size(manifest.bytes())));

@@ -2,8 +2,15 @@ package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Revoke;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -15,9 +22,19 @@ import picocli.CommandLine.Parameters;
         },
         description = "It returns when the servers in reach refuse the token, and have ended its streams and requests."
                 + " The others learn of it when they return.")
-final class RevokeCommand implements Runnable {
+final class RevokeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ID", description = "As `credentials token` printed it: the token's claim jti.")
     String id;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = {
+                "The authority's folder, which keeps a record for `restore` and `adopt`.",
+                RevocationRecord.WHERE
+            })
+    @Nullable
+    Path credentials;
 
     @Mixin
     ClusterOption cluster;
@@ -26,8 +43,14 @@ final class RevokeCommand implements Runnable {
     Output output;
 
     @Override
-    public void run() {
-        Revoke.Reply reply = cluster.call("revoke", request(), Revoke.Reply.class);
+    public Integer call() throws IOException {
+        Revoke request = request();
+        Optional<RevocationRecord> record = RevocationRecord.find(credentials, cluster);
+        // Whatever becomes of the record, the servers must refuse the token. And it is recorded even if they are down.
+        Revoke.Reply reply;
+        try (Closeable _ = () -> keep(record, request)) {
+            reply = cluster.call("revoke", request, Revoke.Reply.class);
+        }
         output.report(reply, () -> {
             Output.line("Token %s is revoked, and refused by %s."
                     .formatted(reply.jti(), Output.count(reply.refusing().size(), "server")));
@@ -36,6 +59,17 @@ final class RevokeCommand implements Runnable {
                         + String.join(", ", reply.unreached()));
             }
         });
+        return 0;
+    }
+
+    private static void keep(Optional<RevocationRecord> record, Revoke request) throws IOException {
+        if (record.isPresent()) {
+            record.get().add(request.jti());
+        } else {
+            Output.note(
+                    "note: this is not recorded for `restore` and `adopt`, since the authority's folder is not here."
+                            + " Repeat it with --dir.");
+        }
     }
 
     private Revoke request() {

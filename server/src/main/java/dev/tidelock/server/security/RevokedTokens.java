@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * The token ids in the catalog and in a file. A thread of its own reads the file, since those that ask must not wait for a disk.
  * A file that cannot be understood may have been meant to revoke any token, so then none is accepted.
  */
-final class RevokedTokens implements Closeable {
+public final class RevokedTokens implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
     private static final long REREAD_MILLIS = 250;
     private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\uFEFF?\\s*(#.*)?");
@@ -137,7 +137,8 @@ final class RevokedTokens implements Closeable {
         }
     }
 
-    private static Set<String> read(Path file) throws IOException {
+    /** The ids in such a file, which may be missing. */
+    public static Set<String> read(Path file) throws IOException {
         Set<String> ids = new HashSet<>();
         List<String> lines = lines(file);
         for (int index = 0; index < lines.size(); index++) {
