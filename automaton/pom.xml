@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidelock</groupId>
     <artifactId>tidelock</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tidelock-automaton</artifactId>
   <dependencies>

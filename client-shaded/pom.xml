@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidelock</groupId>
     <artifactId>tidelock</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tidelock-client-shaded</artifactId>
   <description>The client in one jar, with private copies of its libraries. So it runs beside any version of those.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidelock</groupId>
     <artifactId>tidelock</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tidelock-keys</artifactId>
   <description>Finds fields in JSON, and the partition of an item. Servers and the client share it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidelock</groupId>
     <artifactId>tidelock</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <!-- Apart from sim, whose tests then need not wait for those of the server, and since it needs a JVM of its own kind. -->
   <artifactId>tidelock-sim-cluster</artifactId>

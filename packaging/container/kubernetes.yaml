@@ -56,7 +56,7 @@ spec:
                 matchLabels: {app: tidelock}
       containers:
         - name: server
-          image: tidelock:0.6.0
+          image: tidelock:0.7.0
           args:
             - server
             - --id=$(POD)
