@@ -26,4 +26,4 @@ The mark names the release, so a release with a fix runs the part again. Servers
 | Halt at the first failure | A bug that takes a rare race would need an operator, where a failover mends it. |
 | Date the failures | `recover` takes the greatest fence for a version of the catalog. |
 
-**Costs.** The neighbours go through two failovers. Each chore allocates one more small object. A bug in the shard's own work, such as its links or a part's export, has no owner and halts nothing.
+**Costs.** The neighbours go through two failovers. Each chore allocates one more small object. A bug in the shard's own work, such as its links, has no owner and halts nothing. [Moves have one](bugs/move-breaks-target-shard.md).

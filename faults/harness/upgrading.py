@@ -1,10 +1,29 @@
 """Three servers that begin on an earlier release, and are then started on this one."""
 
+import os
 from pathlib import Path
 
 from harness import cluster as library
-from harness.cluster import require, until
+from harness.cluster import Cluster, require, until
 from harness.servers_by_hand import ByHand
+
+
+class EarlierRelease:
+    """Has the clusters that are started from now on run the release that is built in that folder."""
+
+    _THIS = library.TIDELOCK
+
+    def __init__(self, folder: str) -> None:
+        library.TIDELOCK = Path(folder, "bin/tidelock").absolute()
+        os.environ["TIDELOCK_NO_BUILD"] = "1"
+
+    def crash_and_upgrade(self, cluster: Cluster) -> None:
+        """The earlier release's logs are emptied, so its bugs do not count."""
+        cluster.kill_everything()
+        for server in cluster.servers:
+            server.log.write_text("")
+        library.TIDELOCK = self._THIS
+        cluster.up().check()
 
 
 class Upgrading(ByHand):

@@ -156,6 +156,9 @@ public interface Admin {
     /** Builds the stopped parts that are no longer {@linkplain ShardState#lead halted}, so that they can drain. */
     void reviewHalts();
 
+    /** Runs work for that part, so that {@link Engine#culprit} names it, also for what the work puts off. */
+    void runFor(long deployment, Runnable work);
+
     Mover mover();
 
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */

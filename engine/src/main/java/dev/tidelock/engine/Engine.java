@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,14 @@ public interface Engine {
     /** Runs a task that uses the sessions of a connector, so that {@link #culprit} can name it. */
     default void runFor(String connector, Runnable task) {
         task.run();
+    }
+
+    /**
+     * Runs an order about that part, so that {@link #culprit} can name it. If the part is halted already, an order that throws before it has
+     * changed anything fails alone, since it would break each later engine too.
+     */
+    default void runFor(PartId part, Runnable order, Consumer<RuntimeException> failed) {
+        order.run();
     }
 
     /** Once the engine has thrown: the part whose work that was, or null if it was the whole shard's. */

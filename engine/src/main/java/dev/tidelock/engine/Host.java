@@ -85,6 +85,11 @@ public interface Host {
     /** Asks for another engine in a later term, since neighbours remember this one's from a history that the shard has lost. */
     default void giveUpTerm() {}
 
+    /** The engine has met a bug in work that it could undo, and goes on. */
+    default void reportBug(String what, RuntimeException thrown) {
+        throw thrown;
+    }
+
     /** Whether any server that has a copy of the shard seems to be out of reach. */
     default boolean missesCopyOf(int shard) {
         return true;

@@ -94,7 +94,12 @@ final class Packing implements Shipment {
     }
 
     private void write(PeekingIterator<Effect> run) {
-        record.write(requireNonNull(run.next()));
+        Effect effect = requireNonNull(run.next());
+        record.write(effect);
+        if (effect instanceof Effect.OpenQueue) {
+            // A target of release 0.6.0 throws if a record leaves a queue empty.
+            record.write(requireNonNull(run.next()));
+        }
         if (run.hasNext()) {
             movable.add(run);
         }

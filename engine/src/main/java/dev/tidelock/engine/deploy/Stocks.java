@@ -47,6 +47,7 @@ public final class Stocks {
     private Stocks() {}
 
     public static List<Stock> count(PartStore part) {
+        part.checkWhole();
         List<Stock> stocks = new ArrayList<>();
         Set<String> split = part.part().buffers().stream()
                 .filter(buffer -> buffer.writerShard() != buffer.readerShard())
@@ -135,6 +136,7 @@ public final class Stocks {
 
     /** All that the part holds now, its unfinished rounds included, for the same part on another shard. */
     public static Shipment copy(PartStore part) {
+        part.checkWhole();
         List<Iterable<Effect>> runs = new ArrayList<>();
         part.describeContents(() -> {
             List<Effect> run = new ArrayList<>();

@@ -1,7 +1,6 @@
 package dev.tidelock.engine.move;
 
-import dev.tidelock.engine.Stock;
-import dev.tidelock.engine.deploy.Stocks;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.part.PartLocations;
 import dev.tidelock.engine.proto.Messages;
@@ -9,6 +8,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.store.Weight;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.Part;
 import java.util.stream.Stream;
@@ -16,11 +16,15 @@ import java.util.stream.Stream;
 /**
  * The target's side of a move. It logs what the source sends, and starts the part when the source says that it has left.
  * Nothing about its progress is saved, so a failover at either end begins the copy again.
+ *
+ * <p>A piece may end between any two effects, so the part is only weighed until it has arrived. If it is halted, it is not even that.
+ * The source is then asked to keep it, and one that has left already arrives halted.
  */
 final class Arrival {
     /** Weighing takes a look at every end and client, so it is done once for so many bytes of records. */
     private static final int STRIDE_BYTES = 256 << 10;
 
+    final PartId id;
     private final Moves moves;
     private final Context context;
     private PartStore part;
@@ -30,6 +34,7 @@ final class Arrival {
     private long unweighedBytes;
 
     Arrival(Moves moves, PartStore part) {
+        this.id = PartId.of(part.part());
         this.moves = moves;
         this.context = moves.context;
         this.part = part;
@@ -74,21 +79,21 @@ final class Arrival {
         }
         Messages.Transfer transfer = message.getTransfer();
         if (transfer.getFirst()) {
-            attempt = transfer.getAttempt();
-            erase();
-            part = install(context, part.part(), part.location());
-            partLocations = new PartLocations(part);
-            part.countSharing();
-            heapBytes = 0;
+            beginAfresh(transfer.getAttempt());
         } else if (transfer.getAttempt() != attempt) {
             return;
         }
-        RecordReader.read(transfer.getRecord(), effect -> {
-            context.journal.write(part, effect);
-            if (effect instanceof Effect.Tally tally) {
-                part.noteReceived(tally, context.nowNanos);
-            }
-        });
+        if (!store(transfer)) {
+            answer(
+                    context,
+                    source,
+                    id.deployment(),
+                    Messages.Receipt.newBuilder()
+                            .setAttempt(transfer.getAttempt())
+                            .setFull(true)
+                            .build());
+            return;
+        }
         if (transfer.getLast()) {
             context.journal.write(part, new Effect.Enter(Stage.RUNNING));
             moves.start(part);
@@ -99,17 +104,45 @@ final class Arrival {
             moves.residents.keepLinks();
         }
         unweighedBytes += transfer.getRecord().size();
-        if (unweighedBytes >= STRIDE_BYTES) {
+        boolean halted = moves.isHalted(part);
+        if (unweighedBytes >= STRIDE_BYTES && !halted) {
             unweighedBytes = 0;
-            heapBytes = Stocks.count(part).stream().mapToLong(Stock::bytes).sum() - part.sharedBytes();
+            heapBytes = Weight.ofArriving(part);
         }
         Messages.Receipt.Builder receipt = Messages.Receipt.newBuilder()
                 .setAttempt(attempt)
                 .setNumber(transfer.getNumber())
-                .setFull(heapBytes > 0 && moves.isFull());
+                .setFull(halted || (heapBytes > 0 && moves.isFull()));
         long deployment = message.getDeployment();
         context.afterCommit(() -> answer(
                 context, source, deployment, receipt.setLinked(isLinked()).build()));
+    }
+
+    /** Returns false if that threw. Nothing else knows the part yet, so to drop it undoes all. */
+    private boolean store(Messages.Transfer transfer) {
+        try {
+            RecordReader.read(transfer.getRecord(), effect -> {
+                context.journal.write(part, effect);
+                if (effect instanceof Effect.Tally tally) {
+                    part.noteReceived(tally, context.nowNanos);
+                }
+            });
+            return true;
+        } catch (RuntimeException e) {
+            context.host.reportBug("Shard " + context.shard() + " could not take in " + id.connector(), e);
+            beginAfresh(0);
+            return false;
+        }
+    }
+
+    private void beginAfresh(long newAttempt) {
+        attempt = newAttempt;
+        Effect.Locate location = part.location();
+        erase();
+        part = install(context, part.part(), location);
+        partLocations = new PartLocations(part);
+        part.countSharing();
+        heapBytes = 0;
     }
 
     void erase() {

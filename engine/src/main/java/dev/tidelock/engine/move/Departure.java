@@ -89,7 +89,7 @@ final class Departure {
 
     /** Whatever was sent before may have been lost. */
     void restart() {
-        partTransfer = !arrived && context.links.isUp(target)
+        partTransfer = !arrived && context.links.isUp(target) && !moves.isHalted(store)
                 ? new PartTransfer(context, store, target, moves.newAttempt())
                 : null;
         pump.schedule();

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.move;
 
 import dev.tidelock.engine.Mover;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
@@ -26,6 +27,9 @@ public final class Moves implements Mover {
     public interface Residents {
         @Nullable
         LivePart find(long deployment);
+
+        /** Whether it has kept breaking this shard's engines. */
+        boolean isHalted(PartId part);
 
         void start(PartStore part);
 
@@ -63,7 +67,7 @@ public final class Moves implements Mover {
     public boolean recover(PartStore part) {
         long deployment = part.part().deployment();
         if (part.stage() == Stage.LEFT) {
-            departures.put(deployment, Departure.resume(this, part));
+            runFor(part, () -> departures.put(deployment, Departure.resume(this, part)));
         } else if (part.location().moves() == 0) {
             return false;
         } else if (part.stage() == Stage.FILLING) {
@@ -85,7 +89,7 @@ public final class Moves implements Mover {
     public void linkChanged(int peer) {
         departures.values().stream()
                 .filter(departure -> departure.target == peer)
-                .forEach(Departure::restart);
+                .forEach(departure -> runFor(departure.store, departure::restart));
     }
 
     public void receive(int peer, Messages.Message message) {
@@ -95,10 +99,10 @@ public final class Moves implements Mover {
         LivePart resident = residents.find(deployment);
         if (message.hasReceipt()) {
             if (departure != null) {
-                departure.receive(message.getReceipt());
+                runFor(departure.store, () -> departure.receive(message.getReceipt()));
             }
         } else if (arrival != null) {
-            arrival.receive(peer, message);
+            context.owner.runFor(arrival.id, () -> arrival.receive(peer, message));
         } else if (resident != null
                 && resident.partLocations.isAddressee(message)
                 && message.getTransfer().getFirst()) {
@@ -144,7 +148,7 @@ public final class Moves implements Mover {
     @Override
     public void send(long deployment, int target, Consumer<Boolean> arrived) {
         LivePart part = residents.find(deployment);
-        if (!departures.containsKey(deployment) && part != null && part.isRunning()) {
+        if (!departures.containsKey(deployment) && part != null && part.isRunning() && !isHalted(part.store)) {
             departures.put(deployment, Departure.begin(this, part, target));
             residents.keepLinks();
         }
@@ -204,6 +208,14 @@ public final class Moves implements Mover {
     /** A part runs on while it is copied, so it can outgrow the room that was set aside when its move began. */
     boolean isFull() {
         return arrivals.values().stream().mapToLong(Arrival::heapBytes).sum() > residents.roomBytes();
+    }
+
+    boolean isHalted(PartStore part) {
+        return residents.isHalted(PartId.of(part.part()));
+    }
+
+    private void runFor(PartStore part, Runnable work) {
+        context.owner.runFor(PartId.of(part.part()), work);
     }
 
     void callOff(long deployment) {

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +154,10 @@ final class AssembledPart {
     /** Runs work that is this part's. */
     void run(Runnable work) {
         live.context.owner.runFor(live.id, work);
+    }
+
+    <T> T call(Supplier<T> work) {
+        return live.context.owner.callFor(live.id, work);
     }
 
     boolean isOutOfStep() {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,21 @@ final class Leader implements Engine {
     public void runFor(String connector, Runnable task) {
         AssembledPart part = parts.open(connector);
         context.owner.runFor(part == null ? null : part.live.id, task);
+    }
+
+    @Override
+    public void runFor(PartId part, Runnable order, Consumer<RuntimeException> failed) {
+        long writes = context.journal.writes();
+        context.owner.runFor(part, () -> {
+            try {
+                order.run();
+            } catch (RuntimeException e) {
+                if (!parts.isHalted(part) || context.journal.writes() != writes) {
+                    throw e;
+                }
+                failed.accept(e);
+            }
+        });
     }
 
     @Override

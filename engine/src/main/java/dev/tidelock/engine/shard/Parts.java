@@ -106,21 +106,21 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         parked = new ParkedSessions(context);
         moves = new Moves(context, this);
         for (PartStore part : store.parts()) {
-            if (moves.recover(part)) {
-                continue;
-            }
-            if (part.stage().isIncomplete()) {
-                arrivals.recover(part);
-            } else {
-                recover(part);
-            }
+            recover(part);
         }
         keepLinks();
     }
 
     private void recover(PartStore store) {
         try {
-            add(store);
+            if (moves.recover(store)) {
+                return;
+            }
+            if (store.stage().isIncomplete()) {
+                arrivals.recover(store);
+            } else {
+                add(store);
+            }
         } catch (RuntimeException | StackOverflowError e) {
             throw new UnbuildablePartException(PartId.of(store.part()), e);
         }
@@ -157,7 +157,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     void noteVacancy(long sinceNanos) {
-        alive().forEach(part -> part.keyed().forEach(buffer -> buffer.noteVacancy(sinceNanos)));
+        forEach(alive(), part -> part.keyed().forEach(buffer -> buffer.noteVacancy(sinceNanos)));
     }
 
     void expectRedirects() {
@@ -224,7 +224,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             for (Messages.KnownRevisions.Entry entry : report.getEntriesList()) {
                 AssembledPart part = parts.get(entry.getDeployment());
                 if (part != null) {
-                    part.live.revisions.hear(entry);
+                    part.run(() -> part.live.revisions.hear(entry));
                 }
             }
         } catch (InvalidProtocolBufferException e) {
@@ -234,9 +234,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void noteLost(int shard, String connector) {
-        byConnector.getOrDefault(connector, List.of()).stream()
-                .filter(part -> part.live.isAlive())
-                .forEach(part -> part.noteLost(shard));
+        forEach(alive(byConnector.getOrDefault(connector, List.of())), part -> part.noteLost(shard));
     }
 
     @Override
@@ -252,7 +250,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void checkWithNeighbours(IntPredicate mayAnswer, Runnable passed) {
-        if (alive().stream().anyMatch(part -> part.isInDoubt(mayAnswer))) {
+        if (alive().stream().anyMatch(part -> part.call(() -> part.isInDoubt(mayAnswer)))) {
             context.timers.after(CHECK_EVERY_NANOS, () -> checkWithNeighbours(mayAnswer, passed));
         } else {
             passed.run();
@@ -260,11 +258,19 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void runFor(long deployment, Runnable work) {
+        AssembledPart part = parts.get(deployment);
+        context.owner.runFor(part == null ? null : part.live.id, work);
+    }
+
+    @Override
     public void reviewHalts() {
         for (AssembledPart part : alive(haltedParts)) {
             if (!part.live.isRunning() && !halted.test(part.live.id)) {
-                letGo(part);
-                start(part.store);
+                part.run(() -> {
+                    letGo(part);
+                    start(part.store);
+                });
             }
         }
     }
@@ -278,6 +284,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public @Nullable LivePart find(long deployment) {
         AssembledPart part = parts.get(deployment);
         return part == null ? null : part.live;
+    }
+
+    @Override
+    public boolean isHalted(PartId part) {
+        return halted.test(part);
     }
 
     @Override
@@ -364,7 +375,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void checkTokens() {
-        parts.values().forEach(AssembledPart::checkTokens);
+        forEach(parts.values(), AssembledPart::checkTokens);
     }
 
     @Override
@@ -700,7 +711,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     private static List<BacklogUse> usesOf(List<AssembledPart> some) {
-        return some.stream().flatMap(part -> part.live.backlog.use().stream()).toList();
+        return some.stream()
+                .flatMap(part -> part.call(part.live.backlog::use).stream())
+                .toList();
     }
 
     @Override

@@ -8,7 +8,7 @@ import dev.tidelock.model.Value;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One key's items among the {@link KeyQueues}: first its extents, and then the loose ones. It is never empty between two records. */
+/** One key's items among the {@link KeyQueues}: first its extents, and then the loose ones. It is never empty between two records, once its part has arrived. */
 public final class KeyQueue {
     /** An item, and a number whose meaning its buffer's kind gives. Within a queue, tags never fall. */
     public record Entry(long tag, Value item) {

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -126,6 +127,11 @@ public final class PartStore {
 
     public Stage stage() {
         return stage;
+    }
+
+    /** For whoever reads more than sizes. A part that is still filling may be cut off between any two effects. */
+    public void checkWhole() {
+        checkState(stage != Stage.FILLING, "%s has not arrived yet", part().connector());
     }
 
     public List<Effect.Revision> revisions() {

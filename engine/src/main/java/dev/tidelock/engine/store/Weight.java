@@ -22,6 +22,14 @@ public final class Weight {
         return (long) END_BYTES * part.ends().size() + of(part);
     }
 
+    /** It only adds up sizes, so the part may be cut off between any two effects. */
+    public static long ofArriving(PartStore part) {
+        return of(part)
+                + part.orphans().stream()
+                        .mapToLong(kept -> kept.packed().size())
+                        .sum();
+    }
+
     private static long of(PartStore part) {
         long[] bytes = {
             part.ends().stream()

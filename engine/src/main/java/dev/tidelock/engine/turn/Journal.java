@@ -40,6 +40,7 @@ public final class Journal {
     private @Nullable PartStore selected;
     private final long skippedTerms;
     private long nextStep;
+    private long writes;
 
     /** The last record that has reserved step ids. */
     long reservingRecord;
@@ -163,6 +164,11 @@ public final class Journal {
         }
     }
 
+    /** How many effects it has begun to apply in this term. */
+    public long writes() {
+        return writes;
+    }
+
     boolean isEmpty() {
         return record.isEmpty();
     }
@@ -183,6 +189,7 @@ public final class Journal {
     }
 
     private void write(Effect effect) {
+        writes++;
         store.apply(effect);
         record.write(effect);
         effects.add(effect);

@@ -2,6 +2,7 @@ package dev.tidelock.engine.turn;
 
 import dev.tidelock.engine.PartId;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part whose work the engine is doing, or null for the shard's own. Work that throws leaves its part here. */
@@ -17,6 +18,14 @@ public final class Owner {
         part = owner;
         work.run();
         part = outer;
+    }
+
+    public <T> T callFor(PartId owner, Supplier<T> work) {
+        PartId outer = part;
+        part = owner;
+        T result = work.get();
+        part = outer;
+        return result;
     }
 
     /** For work that is put off: it will run for the present part. */

@@ -41,6 +41,16 @@ class PackingTest {
         assertThat(bytes).isGreaterThan((long) VALUES * VALUE_BYTES);
     }
 
+    @Test
+    void noPieceLeavesAQueueEmpty() {
+        List<Effect> queue = List.of(new Effect.OpenQueue(0, 0, "ann"), new Effect.Enqueue(0, 0, 0, Value.NULL));
+        List<Effect> first = new ArrayList<>();
+
+        RecordReader.read(new Packing(List.of(queue)).next(1), first::add);
+
+        assertThat(first).isEqualTo(queue);
+    }
+
     /** Checks the pieces' sizes and what 50 buffers get from them, and returns their sum. */
     private static long ship(UnaryOperator<List<Value>> selection) {
         List<Value> values = IntStream.range(0, VALUES)

@@ -109,7 +109,8 @@ record Relocation(RolloutRow row, PartOrders orders, ChunkFetch chunks, Consumer
             }
             if (progress == MoveOrders.Progress.GIVEN_UP || deadline.passed()) {
                 throw Waiting.unavailable("shard " + to
-                        + " did not catch up, reached the limit of its memory, or cannot reach the part's neighbours");
+                        + " did not catch up, reached the limit of its memory, cannot reach the part's neighbours,"
+                        + " or met a bug, which `status` then names");
             }
         }
     }

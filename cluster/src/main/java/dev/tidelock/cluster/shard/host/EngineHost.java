@@ -8,6 +8,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.state.ShardFact;
 import dev.tidelock.cluster.shard.state.ShardFormat;
 import dev.tidelock.cluster.shard.state.TermFacts;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Engine;
@@ -234,6 +235,36 @@ public final class EngineHost implements Leadership {
         return answer;
     }
 
+    /** As {@link #ask}, for an order that may change a part. See {@link Engine#runFor(PartId, Runnable, Consumer)}. */
+    public <T> CompletableFuture<T> order(PartId part, BiConsumer<Admin, CompletableFuture<T>> order) {
+        return ask((asked, answer) ->
+                asked.runFor(part, () -> order.accept(asked.admin(), answer), bug -> fail(answer, bug)));
+    }
+
+    /** As {@link #ask}, for a question. One that throws has changed nothing, so it fails alone and the term goes on. */
+    public <T> CompletableFuture<T> look(BiConsumer<Admin, CompletableFuture<T>> question) {
+        return ask((asked, answer) -> answer(asked.admin(), question, answer));
+    }
+
+    /** For a question about one part, which answers for the work that is put off. */
+    public <T> CompletableFuture<T> look(long deployment, BiConsumer<Admin, CompletableFuture<T>> question) {
+        return ask((asked, answer) -> asked.admin().runFor(deployment, () -> answer(asked.admin(), question, answer)));
+    }
+
+    private <T> void answer(
+            Admin admin, BiConsumer<Admin, CompletableFuture<T>> question, CompletableFuture<T> answer) {
+        try {
+            question.accept(admin, answer);
+        } catch (RuntimeException e) {
+            fail(answer, e);
+        }
+    }
+
+    private void fail(CompletableFuture<?> answer, RuntimeException bug) {
+        Bugs.report("Shard " + shard + " could not answer a call", bug);
+        answer.completeExceptionally(bug);
+    }
+
     /** Says whether the facts that earlier tasks {@linkplain #log logged} have committed. */
     public CompletableFuture<Boolean> commit() {
         return ask((_, answer) -> surroundings.group().append(term, new byte[0], answer::complete));
@@ -436,6 +467,11 @@ public final class EngineHost implements Leadership {
         public void giveUpTerm() {
             LOG.info("Shard {} needs a new term, since a neighbour remembers later ones than it has kept", shard);
             surroundings.giveUpTerm(EngineHost.this);
+        }
+
+        @Override
+        public void reportBug(String what, RuntimeException thrown) {
+            Bugs.report(what, thrown);
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.StoredPart;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,20 +35,21 @@ public final class Strays {
     public static void review(EngineHost host, ShardMachine.Holdings holdings, Catalog catalog) {
         for (Order order : missedOrders(host.shard(), holdings, catalog)) {
             StoredPart part = order.part();
-            host.submit(0, engine -> {
+            var _ = host.order(new PartId(part.connector(), part.deployment()), (admin, done) -> {
+                done.complete(true);
                 if (!host.admits(part.connector(), order.stamp())) {
                     return;
                 }
                 boolean freeze = order.action() == Action.FREEZE;
                 if (order.action() == Action.RETIRE) {
-                    engine.admin().retire(part.deployment(), () -> {});
+                    admin.retire(part.deployment(), () -> {});
                 } else {
                     LOG.warn(
                             "Shard {} is older than the catalog, and {} its part of {}",
                             host.shard(),
                             freeze ? "sets aside" : "thaws",
                             part.connector());
-                    engine.admin().freeze(part.deployment(), freeze, () -> {});
+                    admin.freeze(part.deployment(), freeze, () -> {});
                 }
             });
         }

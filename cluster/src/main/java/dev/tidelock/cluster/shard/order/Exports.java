@@ -93,18 +93,20 @@ public final class Exports {
         calls.serve(
                 COUNT,
                 part -> new Stocks(Waiting.result(copies.requireHost(part.shard())
-                        .<List<Stock>>ask((engine, done) -> engine.admin().count(part.deployment(), done::complete)))));
+                        .<List<Stock>>look(
+                                part.deployment(), (admin, done) -> admin.count(part.deployment(), done::complete)))));
         calls.serve(
                 READERS,
-                part -> Waiting.result(copies.requireHost(part.shard()).<Readers>ask((engine, done) -> {
-                    List<String> logs = engine.admin().usedLogs(part.deployment());
-                    engine.admin().uncollected(part.deployment(), found -> done.complete(new Readers(found, logs)));
-                })));
+                part -> Waiting.result(copies.requireHost(part.shard())
+                        .<Readers>look(part.deployment(), (admin, done) -> {
+                            List<String> logs = admin.usedLogs(part.deployment());
+                            admin.uncollected(part.deployment(), found -> done.complete(new Readers(found, logs)));
+                        })));
         calls.serve(
                 SPACE,
                 part -> Waiting.result(copies.requireHost(part.shard())
-                        .<Space>ask(
-                                (engine, done) -> done.complete(engine.admin().space(part.deployment())))));
+                        .<Space>look(
+                                part.deployment(), (admin, done) -> done.complete(admin.space(part.deployment())))));
         calls.serve(FETCH, this::fetch);
     }
 
@@ -145,11 +147,12 @@ public final class Exports {
     }
 
     private Admin.Page page(Fetch fetch, String buffer, long number) {
-        Admin.Page page = Waiting.result(copies.requireHost(fetch.shard()).<Admin.Page>ask((engine, done) -> {
-            if (!engine.admin().page(fetch.deployment(), buffer, number, Letters.MOST_IN_A_RUN, done::complete)) {
-                done.complete(new Admin.Page(number, List.of(), number));
-            }
-        }));
+        Admin.Page page =
+                Waiting.result(copies.requireHost(fetch.shard()).<Admin.Page>look(fetch.deployment(), (admin, done) -> {
+                    if (!admin.page(fetch.deployment(), buffer, number, Letters.MOST_IN_A_RUN, done::complete)) {
+                        done.complete(new Admin.Page(number, List.of(), number));
+                    }
+                }));
         if (!page.has(number)) {
             throw Waiting.unavailable("shard " + fetch.shard() + " cannot read a dead letter now");
         }
@@ -158,8 +161,8 @@ public final class Exports {
 
     private Shipment capture(Fetch fetch) {
         List<Move> moves = withLettersRead(fetch);
-        return Waiting.result(copies.requireHost(fetch.shard()).<Shipment>ask((engine, done) -> {
-            if (!engine.admin().export(fetch.deployment(), moves, fetch.portion(), done::complete)) {
+        return Waiting.result(copies.requireHost(fetch.shard()).<Shipment>look(fetch.deployment(), (admin, done) -> {
+            if (!admin.export(fetch.deployment(), moves, fetch.portion(), done::complete)) {
                 done.completeExceptionally(
                         Waiting.unavailable("shard " + fetch.shard() + " no longer has what was counted there"));
             }

@@ -32,13 +32,13 @@ public final class FirstItemOrders {
             Queries.PartOf part = order.part();
             String id = order.id();
             CompletableFuture<FirstItem> answer = copies.requireHost(part.shard())
-                    .ask((engine, saved) -> {
+                    .ask((engine, saved) -> engine.admin().runFor(part.deployment(), () -> {
                         if (id == null) {
                             engine.admin().firstItem(part.deployment(), order.holder(), saved::complete);
                         } else {
                             engine.admin().setAside(part.deployment(), order.holder(), id, saved::complete);
                         }
-                    });
+                    }));
             FirstItem first = Waiting.result(
                     answer,
                     PATIENCE,

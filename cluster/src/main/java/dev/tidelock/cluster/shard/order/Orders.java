@@ -15,6 +15,7 @@ import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.StoredPart;
@@ -314,10 +315,10 @@ public final class Orders {
 
     <T> T obey(Target target, BiConsumer<Admin, CompletableFuture<T>> order) {
         EngineHost host = copies.requireHost(target.shard());
-        return Waiting.result(host.<T>ask((engine, done) -> {
+        return Waiting.result(host.<T>order(new PartId(target.connector(), target.deployment()), (admin, done) -> {
             if (host.admits(target.connector(), target.stamp())) {
-                order.accept(engine.admin(), done);
-                engine.admin().reviewHalts();
+                order.accept(admin, done);
+                admin.reviewHalts();
             } else {
                 done.completeExceptionally(
                         Waiting.unavailable("a later order about " + target.connector() + " has been given"));

@@ -92,14 +92,14 @@ public final class HistoryQueries {
         calls.serve(
                 KEEP,
                 keep -> queries.<Boolean>look(
-                        keep.part().shard(),
+                        keep.part(),
                         PATIENCE,
                         (admin, done) ->
                                 admin.keepHistory(keep.part().deployment(), keep.millis(), () -> done.complete(true))));
         calls.serve(
                 TRIM,
                 trim -> queries.<Boolean>look(
-                        trim.part().shard(),
+                        trim.part(),
                         PATIENCE,
                         (admin, done) ->
                                 admin.trimHistory(trim.part().deployment(), trim.beforeMillis(), done::complete)));
@@ -108,7 +108,9 @@ public final class HistoryQueries {
     private Found search(Search search) {
         int shard = search.part().shard();
         Optional<HistoryReader> history = queries.look(
-                shard, PATIENCE, (admin, done) -> admin.history(search.part().deployment(), done::complete));
+                search.part(),
+                PATIENCE,
+                (admin, done) -> admin.history(search.part().deployment(), done::complete));
         if (history.isEmpty()) {
             return new Found(false, List.of(), null, 0, null);
         }

@@ -234,13 +234,11 @@ public final class Queries {
         calls.serve(
                 STREAMS,
                 part -> look(
-                        part.shard(),
-                        PATIENCE,
-                        (admin, done) -> done.complete(new Streams(admin.streams(part.deployment())))));
+                        part, PATIENCE, (admin, done) -> done.complete(new Streams(admin.streams(part.deployment())))));
         calls.serve(
                 PORTS,
                 part -> look(
-                        part.shard(),
+                        part,
                         PATIENCE,
                         (admin, done) -> done.complete(admin.definition(part.deployment())
                                 .map(PartPorts::of)
@@ -250,7 +248,7 @@ public final class Queries {
         calls.serve(
                 WHY,
                 of -> look(
-                        of.part().shard(),
+                        of.part(),
                         PATIENCE,
                         (admin, done) -> admin.why(
                                 of.part().deployment(),
@@ -329,7 +327,7 @@ public final class Queries {
     }
 
     private Ends ends(PartOf part) {
-        return look(part.shard(), PATIENCE, (admin, done) -> done.complete(ends(admin, part)));
+        return look(part, PATIENCE, (admin, done) -> done.complete(ends(admin, part)));
     }
 
     private static Ends ends(Admin admin, PartOf part) {
@@ -341,7 +339,7 @@ public final class Queries {
     private Items items(ItemsOf of) {
         PartOf part = of.part();
         String key = of.key();
-        Admin.Found found = look(part.shard(), PATIENCE, (admin, done) -> {
+        Admin.Found found = look(part, PATIENCE, (admin, done) -> {
             if (key == null) {
                 admin.items(
                         part.deployment(), of.buffer(), of.limit(), all -> done.complete(new Admin.Found(all, null)));
@@ -369,7 +367,7 @@ public final class Queries {
     private Letters.Run letters(Letters.From from) {
         PartOf part = from.part();
         return Letters.Run.of(
-                look(part.shard(), PATIENCE, (admin, done) -> {
+                look(part, PATIENCE, (admin, done) -> {
                     if (!admin.page(
                             part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
                         String whyAsleep = ends(admin, part).whyAsleep();
@@ -397,16 +395,15 @@ public final class Queries {
         return texts;
     }
 
-    /** A look that throws has changed nothing, so it fails alone and the term goes on. */
-    <T> T look(int shard, Duration patience, BiConsumer<Admin, CompletableFuture<T>> question) {
-        CompletableFuture<T> answer = copies.requireHost(shard).ask((engine, done) -> {
-            try {
-                question.accept(engine.admin(), done);
-            } catch (RuntimeException e) {
-                Bugs.report("Shard " + shard + " could not answer a question", e);
-                done.completeExceptionally(e);
-            }
-        });
+    <T> T look(PartOf part, Duration patience, BiConsumer<Admin, CompletableFuture<T>> question) {
+        return await(part.shard(), patience, copies.requireHost(part.shard()).look(part.deployment(), question));
+    }
+
+    private <T> T look(int shard, Duration patience, BiConsumer<Admin, CompletableFuture<T>> question) {
+        return await(shard, patience, copies.requireHost(shard).look(question));
+    }
+
+    private static <T> T await(int shard, Duration patience, CompletableFuture<T> answer) {
         return Waiting.result(answer, patience, () -> "shard " + shard + " is too busy to answer");
     }
 }
