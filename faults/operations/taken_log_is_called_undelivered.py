@@ -14,10 +14,9 @@ def case() -> Verdict:
         require(lagging.code != 0 and "undelivered" in lagging.text, f"with a subscriber behind: {lagging.last_line}")
         c.take("q/out", "audit", 2).check()
         taken = c.cli("undeploy", "q")
-        if taken.code == 0 or "undelivered" in taken.text or "purge" not in taken.text:
+        if taken.code == 0 or "undelivered" in taken.text or "--force" not in taken.text:
             return False, taken.last_line
-        c.cli("purge", "q", "in->out", "--yes").check()
-        return c.cli("undeploy", "q").code == 0, taken.last_line
+        return c.cli("undeploy", "q", "--force").code == 0, taken.last_line
 
 
 if __name__ == "__main__":

@@ -117,12 +117,6 @@ public interface Admin {
     Session openClosed(
             long deployment, String port, Operation operation, String client, Opening opening, Caller caller);
 
-    /** A library takes ahead under such a name, so its program may never have seen them. */
-    void uncollected(long deployment, Consumer<List<Uncollected>> saved);
-
-    /** The names of the part's logs that have given an offset or have a subscriber. */
-    List<String> usedLogs(long deployment);
-
     /** Begins a generation that nobody holds for each client of a frozen part, as a resume would. */
     void endGenerations(long deployment, Runnable saved);
 

@@ -2,6 +2,8 @@ package dev.tidelock.engine;
 
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
  * @param diskBytes what it has in chunks
  * @param span null unless it is a keyed buffer that can tell
- * @param allTaken whether it is a log that has subscribers, and each has had all its items
+ * @param stakes what else would be lost with it
  */
 public record Stock(
         End.Kind kind,
@@ -27,19 +29,32 @@ public record Stock(
         boolean figure,
         long diskBytes,
         @Nullable Span span,
-        boolean allTaken) {
+        List<Stake> stakes) {
     /** The name of a part's history, which goes from one deployment to the next beside the outcomes of its ports. No port has a colon. */
     public static final String HISTORY = ":history";
 
     /** The numbers that a keyed buffer's contents may have, from {@code oldest} to before {@code next}. A change carries them over. */
     public record Span(long oldest, long next) {}
 
+    public Stock {
+        // Release 0.6.0 sends none.
+        stakes = Objects.requireNonNullElse(stakes, List.of());
+    }
+
     public Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure, long diskBytes) {
-        this(kind, name, items, bytes, front, figure, diskBytes, null, false);
+        this(kind, name, items, bytes, front, figure, diskBytes, null, List.of());
     }
 
     public Stock(End.Kind kind, String name, long items, long bytes, long front) {
         this(kind, name, items, bytes, front, false, 0);
+    }
+
+    public Stock with(List<Stake> found) {
+        return new Stock(kind, name, items, bytes, front, figure, diskBytes, span, found);
+    }
+
+    public boolean has(Stake.Kind wanted) {
+        return stakes.stream().anyMatch(stake -> stake.kind() == wanted);
     }
 
     public boolean isHistory() {

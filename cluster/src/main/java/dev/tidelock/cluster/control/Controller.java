@@ -466,7 +466,7 @@ public final class Controller implements Copy.CatalogDuty {
                 deployer,
                 new PartitionDeploys(writer, roster, deployer, rollouts, partitions),
                 new Undeploys(writer, deployer, rollouts, partitions),
-                new Purges(writer, deployer, partitions),
+                new Purges(writer, deployer, rollouts, partitions),
                 new LetterReleases(writer, deployer, rollouts, partitions),
                 new Departures(writer, view),
                 moves,

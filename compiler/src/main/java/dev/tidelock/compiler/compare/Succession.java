@@ -236,11 +236,6 @@ public final class Succession {
                 && next.countsOnly(heir);
     }
 
-    /** Whether that holder of the old connector is a log, which has offsets and cursors even when it is empty. */
-    public boolean isLog(Holder holder) {
-        return profiles.containsKey(holder) && profiles.get(holder).keyed() instanceof Primitive.Log;
-    }
-
     public boolean isKeyedHeir(Holder holder) {
         return keyedHeirs.contains(holder);
     }
@@ -273,7 +268,7 @@ public final class Succession {
         return holders(old.beyond(oldProfiles(chosen)));
     }
 
-    /** The new holder with that buffer or cell, if it can hold what the old one does, puts can reach it and it takes over from none. */
+    /** The new holder with that buffer or cell, if it can hold what the old one does, puts can reach it or it is a log, and it takes over from none. */
     public Optional<Holder> vacant(Holder before, String name) {
         return vacant(before).filter(holder -> holder.hasSlot(name)).findAny();
     }
@@ -290,7 +285,8 @@ public final class Succession {
                 oldProfiles(before::equals).stream().map(Profile::sort).toList();
         return next.profiles.stream()
                 .filter(profile -> before.kind() == End.Kind.CELL || sorts.contains(profile.sort()))
-                .filter(profile -> profile.circuit() == NO_CIRCUIT && pairing.partner(profile) == null)
+                .filter(profile -> profile.circuit() == NO_CIRCUIT || profile.keyed() instanceof Primitive.Log)
+                .filter(profile -> pairing.partner(profile) == null)
                 .map(Profile::holder)
                 .filter(holder -> holder.kind() == before.kind());
     }

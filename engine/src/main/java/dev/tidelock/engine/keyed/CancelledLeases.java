@@ -10,7 +10,7 @@ import java.util.List;
  * The tickets of the jobs that were cancelled while they were leased. Each keeps its job's row, without key or items, and with the end of
  * its lease as the time. They stay until then, and the latest ones for as long as there is memory.
  */
-final class CancelledLeases {
+public final class CancelledLeases {
     /** As the first mark of a row. The third is the ticket's serial, as for a job. */
     private static final long CODE = -1;
 
@@ -24,7 +24,7 @@ final class CancelledLeases {
         table.store.rows().stream().filter(CancelledLeases::isOne).forEach(row -> ids.add(row.id));
     }
 
-    static boolean isOne(TableRow row) {
+    public static boolean isOne(TableRow row) {
         return row.mark(0) == CODE;
     }
 

@@ -1,12 +1,9 @@
 package dev.tidelock.engine.port;
 
 import dev.tidelock.automaton.cel.JobResult;
-import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.Operation;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.stream.LongStream;
 
 /**
  * Erases one port's workers that are gone. {@link ClientLane} tells it when a session comes or goes.
@@ -60,10 +57,6 @@ final class EphemeralNames {
     }
 
     private static boolean holdsNothingOfValue(ClientLane lane) {
-        Ledger ledger = lane.ledger;
-        return lane.port.operation() == Operation.PUT
-                || LongStream.range(ledger.done() + 1, ledger.nextSeq())
-                        .allMatch(seq -> ledger.find(seq) instanceof Effect.Use take
-                                && (take.value() == null || JobResult.isLeasedJob(take.value())));
+        return lane.port.operation() == Operation.PUT || lane.ledger.keepsOnly(JobResult::isLeasedJob);
     }
 }

@@ -26,7 +26,6 @@ import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.UnbuildablePartException;
-import dev.tidelock.engine.Uncollected;
 import dev.tidelock.engine.deploy.Arrivals;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;
@@ -406,7 +405,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void count(long deployment, Consumer<List<Stock>> saved) {
         AssembledPart part = parts.get(deployment);
-        List<Stock> stocks = part == null ? List.of() : Stocks.count(part.store);
+        List<Stock> stocks = part == null ? List.of() : Stocks.appraise(part.store);
         context.afterCommit(() -> saved.accept(stocks));
     }
 
@@ -523,19 +522,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             long deployment, String port, Operation operation, String client, Opening opening, Caller caller) {
         AssembledPart part = parts.get(deployment);
         return new ClosedSession(context, part == null ? null : part.store, port, operation, client, opening, caller);
-    }
-
-    @Override
-    public void uncollected(long deployment, Consumer<List<Uncollected>> saved) {
-        AssembledPart part = parts.get(deployment);
-        List<Uncollected> found = part == null ? List.of() : Stocks.uncollected(part.store);
-        context.afterCommit(() -> saved.accept(found));
-    }
-
-    @Override
-    public List<String> usedLogs(long deployment) {
-        AssembledPart part = parts.get(deployment);
-        return part == null ? List.of() : Stocks.usedLogs(part.store);
     }
 
     @Override

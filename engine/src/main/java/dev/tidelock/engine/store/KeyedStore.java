@@ -265,21 +265,9 @@ public final class KeyedStore {
         return Iterables.concat(runs);
     }
 
-    /** As {@link #describeFor}, if its items are dropped. Only a log hands anything on: its offsets, and the subscribers that it holds items for. */
-    public Iterable<Effect> describeEmptiedFor(int face) {
-        if (log == null) {
-            return List.of();
-        }
-        List<Effect> effects = new ArrayList<>();
-        long next = outer.getFirst().items().end();
-        effects.add(new Effect.Restart(queueAt(face, 0), next));
-        describeTable(face, effects::add);
-        long newestMillis = log.newestMillis();
-        effects.add(new Effect.LogTimes(face, newestMillis, newestMillis));
-        log.cursors().stream()
-                .filter(Effect.Subscribe::holds)
-                .forEach(cursor -> effects.add(new Effect.Advance(face, cursor.client(), next)));
-        return effects;
+    /** As in {@link #describeFor}: the queue of its first input, with no item, and numbers that go on. */
+    public Effect describeEmptyInlet(int face) {
+        return new Effect.Restart(queueAt(face, 0), outer.getFirst().items().end());
     }
 
     private static int queueAt(int face, int queue) {
@@ -300,7 +288,8 @@ public final class KeyedStore {
                 .index();
     }
 
-    void describeTable(int face, Consumer<Effect> out) {
+    /** Gives the effects that rebuild all but its queues, at a face with that number. */
+    public void describeTable(int face, Consumer<Effect> out) {
         if (!arrearsNanos.isEmpty()) {
             out.accept(new Effect.Arrears(face, arrearsNanos));
         }

@@ -371,6 +371,13 @@ public final class Ledger {
         return items;
     }
 
+    /** Whether each item that it keeps is known to pass the test. One that lies in a chunk is not. */
+    public boolean keepsOnly(Predicate<Value> test) {
+        return LongStream.range(done() + 1, nextSeq)
+                .allMatch(seq ->
+                        find(seq) instanceof Effect.Use take && (take.value() == null || test.test(take.value())));
+    }
+
     /** Only before any loose outcome. */
     public void settle(Effect.AppendOutcomes run) {
         checkState(done + 1 == nextSeq, "sealed outcomes cannot follow loose ones");

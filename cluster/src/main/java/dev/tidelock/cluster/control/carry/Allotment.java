@@ -89,20 +89,17 @@ public final class Allotment {
             }
         }
         for (Slot slot : slots) {
-            // Moving nothing into it takes out the item that it would start with, or hands on what it remembers.
-            if (sharesOf(slot).isEmpty() && (slot.initial() > 0 || remembers(slot)) && !sources.isEmpty()) {
+            // Moving nothing into it takes out the item that it would start with, or hands on what outlives its items.
+            if (sharesOf(slot).isEmpty() && (slot.initial() > 0 || isKeyed(slot)) && !sources.isEmpty()) {
                 sharesOf(slot).add(new Share(sources.getFirst().name(), 0, 0));
             }
         }
         return Optional.empty();
     }
 
-    /** A log has offsets and cursors, and a jobs the leases that were cancelled. */
-    private boolean remembers(Slot slot) {
+    private boolean isKeyed(Slot slot) {
         Buffer buffer = buffers.get(slot.name());
-        return buffer != null
-                && (buffer.keyed() instanceof Primitive.Log
-                        || (buffer.keyed() instanceof Primitive.Jobs jobs && jobs.cancels()));
+        return buffer != null && buffer.keyed() != null;
     }
 
     private void handCell(List<Stock> sources, Holder heir) {

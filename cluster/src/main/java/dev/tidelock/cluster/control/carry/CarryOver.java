@@ -74,7 +74,7 @@ final class CarryOver {
         Map<Integer, List<Match>> circuits = new TreeMap<>();
         Set<Holder> withItems = new HashSet<>();
         for (Match match : succession.matches()) {
-            if (match.mayHoldItems(stranded)) {
+            if (match.mayHoldItems(stranded) || needsHeir(match.before())) {
                 if (judgeItems(match)) {
                     withItems.add(match.before());
                 }
@@ -105,6 +105,7 @@ final class CarryOver {
                 carried.stream()
                         .filter(match -> withItems.contains(match.before()))
                         .toList(),
+                kept,
                 succession.stranded(holder -> withItems.contains(holder) || holder.hasSlotIn(origins)),
                 letters);
         present = itemHistories.present();
@@ -168,7 +169,7 @@ final class CarryOver {
         long count = before.register() ? count(before) : contents(before);
         boolean reseeded =
                 heir != null && heir.initial() != before.initial() && !(before.register() && contents(before) > 0);
-        if (count > 0 || hasOffsets(before)) {
+        if (count > 0 || needsHeir(before)) {
             carry(match, reseeded);
             return count > 0;
         }
@@ -185,10 +186,8 @@ final class CarryOver {
         return false;
     }
 
-    /** They must never restart, so such a log needs an heir though it is empty. */
-    private boolean hasOffsets(Holder holder) {
-        return succession.isLog(holder)
-                && stocks.apply(holder).stream().map(Stock::span).anyMatch(span -> span != null && span.next() > 0);
+    private boolean needsHeir(Holder holder) {
+        return stocks.apply(holder).stream().anyMatch(Losses::needsHeir);
     }
 
     private void carry(Match paired, boolean reseeded) {
@@ -348,8 +347,8 @@ final class CarryOver {
     }
 
     private String holds(Holder holder) {
-        if (contents(holder) == 0 && hasOffsets(holder)) {
-            return name(holder) + " is a log with offsets and subscribers";
+        if (contents(holder) == 0 && needsHeir(holder)) {
+            return Losses.inWords(stocks.apply(holder).getFirst());
         }
         return name(holder) + (holder.slots().size() > 1 ? " hold " : " holds ") + Difference.items(contents(holder));
     }

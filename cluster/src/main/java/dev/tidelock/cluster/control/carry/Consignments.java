@@ -108,7 +108,7 @@ public final class Consignments {
         return needs;
     }
 
-    /** By old shard, the buffers from which anything is carried over. */
+    /** By old shard, the buffers from which any item is carried over. */
     public SetMultimap<Integer, String> carried() {
         return carried;
     }
@@ -227,7 +227,7 @@ public final class Consignments {
 
     private void send(int shard, int leg, Found from, Move move) {
         Stock stock = from.stock();
-        if (stock.kind() == End.Kind.POP) {
+        if (stock.kind() == End.Kind.POP && move.count() > 0) {
             carried.put(from.shard(), stock.name());
         }
         double share = stock.items() == 0 ? 1 : (double) move.count() / stock.items();

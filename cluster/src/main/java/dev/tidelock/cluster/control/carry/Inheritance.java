@@ -13,7 +13,6 @@ import dev.tidelock.compiler.compare.Succession.Match;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +50,11 @@ public final class Inheritance {
         } else {
             bequeath(comparison.succession, layout, after.intent());
         }
-        undelivered(List.copyOf(unassigned.values()), layout)
-                .forEach(stock -> losses.add(Difference.holds(stock)
+        List<Stock> left = List.copyOf(unassigned.values());
+        List<Stock> withItems = new Losses(left, layout).items();
+        left.stream()
+                .filter(stock -> withItems.contains(stock) || Losses.needsHeir(stock))
+                .forEach(stock -> losses.add((stock.items() > 0 ? Difference.holds(stock) : Losses.inWords(stock))
                         + ", and the running connector's definition is lost [--drop '" + stock.name() + "']"));
         judgePorts(layout, comparison.newEnds);
     }
@@ -88,15 +90,6 @@ public final class Inheritance {
      */
     public Set<String> contestedNames() {
         return contestedNames;
-    }
-
-    /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    public static List<Stock> undelivered(List<Stock> stocks, Layout layout) {
-        Set<String> tokens = new HashSet<>(layout.tokenBuffers());
-        Objects.requireNonNullElse(layout.lineage(), Lineage.NONE).stranded().forEach(tokens::remove);
-        return stocks.stream()
-                .filter(stock -> !stock.kind().port() && stock.items() > 0 && !tokens.contains(stock.name()))
-                .toList();
     }
 
     private void bequeath(Succession succession, Layout layout, Intent intent) {

@@ -172,12 +172,19 @@ final class ItemHistories {
                 .sum();
     }
 
-    /** @param carried the matches whose items go to their heirs */
-    Lineage next(List<Match> carried, List<String> stranded, List<Intent.Letter> letters) {
+    /**
+     * @param carried the matches whose items go to their heirs
+     * @param kept those, and the empty ones
+     */
+    Lineage next(List<Match> carried, List<Match> kept, List<String> stranded, List<Intent.Letter> letters) {
         Table<EditKind, String, Long> marks = TreeBasedTable.create();
         Map<Holder, Long> counts = new HashMap<>();
         Map<Holder, Long> ends = new HashMap<>();
         Set<String> readers = new TreeSet<>();
+        // A keyed buffer's numbers go on though it is empty.
+        kept.stream()
+                .filter(match -> succession.isKeyedHeir(requireNonNull(match.heir())) && inherited(match.before()) > 0)
+                .forEach(match -> ends.put(requireNonNull(match.heir()), inherited(match.before())));
         for (Match match : carried) {
             Holder heir = requireNonNull(match.heir());
             counts.merge(

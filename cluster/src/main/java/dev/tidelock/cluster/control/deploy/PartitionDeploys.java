@@ -235,13 +235,14 @@ public final class PartitionDeploys {
          */
         private void requireNothingStranded() {
             if (whole.equals(request.name())) {
-                var redivision = new Redivision(rollouts, targets, request.connector());
                 long epoch = Partitioning.epochOf(latest());
+                boolean alike = wanted == null ? latest() == null : epoch != 0 && wanted.epoch() == epoch;
                 List<Deployment> rows = family.stream()
-                        .filter(row -> Partitioning.epochOf(row.layout().partitioning()) == epoch)
+                        .filter(row -> !alike && row.isStopped() && !row.keepsNothing())
+                        .filter(row -> row.layout().epoch() == epoch)
                         .toList();
                 partitions.calls().all(rows, row -> {
-                    redivision.requireIfUndeployed(row);
+                    Redivision.require(row, rollouts.glance(row.name(), row.layout()));
                     return true;
                 });
             }
@@ -270,18 +271,18 @@ public final class PartitionDeploys {
             }
             requireNothingStranded();
             Recipe recipe = recipe();
-            var redivision = new Redivision(rollouts, targets, request.connector());
+
             var plan = new JointStop.Plan() {
                 @Override
                 public void require(Deployment row, List<Found> stocks) {
-                    redivision.require(row, stocks);
+                    Redivision.require(row, stocks);
                 }
 
                 @Override
                 public void decide(Edit edit, List<Deployment> closed) {
                     Map<String, Deployment> byName = Maps.uniqueIndex(closed, Deployment::name);
                     install(edit, recipe, targets, byName);
-                    closed.stream().filter(row -> !redivision.keeps(row)).forEach(edit::put);
+                    closed.stream().filter(row -> !targets.contains(row.name())).forEach(edit::put);
                     attempt.noteWork(edit, difference);
                 }
             };

@@ -5,15 +5,17 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.carry.Found;
+import dev.tidelock.cluster.control.carry.Losses;
+import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.model.NearNames;
 import java.util.List;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers `purge` at the catalog's leader. */
-public record Purges(CatalogWriter writer, Deployer deployer, Partitions partitions) {
+public record Purges(CatalogWriter writer, Deployer deployer, Rollouts rollouts, Partitions partitions) {
     private static final Logger LOG = LoggerFactory.getLogger(Purges.class);
 
     private static final int REFUSALS_SHOWN = 5;
@@ -55,7 +57,7 @@ public record Purges(CatalogWriter writer, Deployer deployer, Partitions partiti
         });
     }
 
-    private static void requirePurgeable(Layout running, Purge request) {
+    private void requirePurgeable(Layout running, Purge request) {
         String buffer = request.buffer();
         List<String> buffers = Lists.transform(running.buffers(), Layout.BufferPlace::name);
         if (!buffers.contains(buffer)) {
@@ -64,8 +66,7 @@ public record Purges(CatalogWriter writer, Deployer deployer, Partitions partiti
                     request.connector() + " has no buffer '" + buffer + "'"
                             + NearNames.suggest(buffer, buffers.stream()));
         }
-        if (running.tokenBuffers().contains(buffer)
-                && !Objects.requireNonNull(running.lineage()).stranded().contains(buffer)) {
+        if (new Losses(Found.stocks(rollouts.glance(request.connector(), running)), running).holdsOnlyTokens(buffer)) {
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
                     "buffer " + buffer + " holds only the connector's own tokens, without which it would stop");

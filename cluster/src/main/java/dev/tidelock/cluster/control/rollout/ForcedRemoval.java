@@ -7,8 +7,8 @@ import dev.tidelock.cluster.catalog.Forcing.Halting;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Undeploying;
 import dev.tidelock.cluster.control.carry.Found;
-import dev.tidelock.cluster.control.carry.Inheritance;
 import dev.tidelock.cluster.control.carry.Layouts;
+import dev.tidelock.cluster.control.carry.Losses;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.engine.Stock;
 import java.util.List;
@@ -30,9 +30,8 @@ record ForcedRemoval(RolloutRow row, PartOrders orders, Standstill standstill) {
         boolean drained = !PartOrders.anyBusy(orders.drain(layout));
         List<Found> left = orders.freeze(layout, layout.shards(), null);
         List<Stock> held = drained ? Found.stocks(left) : orders.remains(layout);
-        long dropped = Inheritance.undelivered(held, layout).stream()
-                .mapToLong(Stock::items)
-                .sum();
+        long dropped = new Losses(held, layout)
+                .items().stream().mapToLong(Stock::items).sum();
         Layout closed = layout.withClosedPorts(Layouts.closedPorts(left));
         return row.endedBy(
                 drained && dropped == 0 ? new Undeploying.Clearing(closed, 0) : new Discarding(closed, dropped),

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.order.Exports;
+import dev.tidelock.cluster.shard.order.OldStakes;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.query.Traces;
@@ -75,10 +76,20 @@ record PartOrders(String name, LongSupplier stamp, Calls calls, LeaderCalls lead
     }
 
     static List<Found> count(Calls calls, LeaderCalls leaders, Layout layout, Duration patience) {
-        return gather(
-                calls,
-                layout.shards(),
-                shard -> leaders.call(shard, Exports.COUNT, new Queries.PartOf(shard, layout.id()), patience));
+        return gather(calls, layout.shards(), shard -> {
+            var part = new Queries.PartOf(shard, layout.id());
+            Exports.Stocks stocks = leaders.call(shard, Exports.COUNT, part, patience);
+            if (stocks.withStakes() || !mayHaveOldStakes(stocks)) {
+                return stocks;
+            }
+            OldStakes stakes = leaders.call(shard, OldStakes.READERS, part, patience);
+            return new Exports.Stocks(stocks.all().stream().map(stakes::addTo).toList());
+        });
+    }
+
+    private static boolean mayHaveOldStakes(Exports.Stocks stocks) {
+        return stocks.all().stream()
+                .anyMatch(stock -> stock.span() != null || (stock.kind().port() && stock.items() > 0));
     }
 
     long countSteps(Layout layout) {

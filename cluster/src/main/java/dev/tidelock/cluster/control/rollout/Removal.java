@@ -10,10 +10,9 @@ import dev.tidelock.cluster.catalog.Undeploying.Forgetting;
 import dev.tidelock.cluster.catalog.Undeploying.Stopping;
 import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
-import dev.tidelock.cluster.control.carry.Inheritance;
 import dev.tidelock.cluster.control.carry.Layouts;
+import dev.tidelock.cluster.control.carry.Losses;
 import dev.tidelock.cluster.shard.order.Orders;
-import dev.tidelock.engine.Stock;
 import java.util.List;
 
 /** Does one state of an {@linkplain Undeploying undeploy}, and returns the next row. */
@@ -53,26 +52,23 @@ public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) 
 
     /** All the conditions of an undeploy without force. */
     public static void requireStoppable(String name, Stopping stopping, List<Found> stocks) {
-        requireEmpty(name, stopping.layout(), stocks, "take them first, or drop them with --force");
+        requireEmpty(
+                name,
+                new Losses(Found.stocks(stocks), stopping.layout()),
+                "take them first, or drop them with --force",
+                "end it with --force");
         if (stopping.toForget()) {
             requireDone(name, stocks);
         }
     }
 
-    public static void requireEmpty(String name, Layout layout, List<Found> stocks, String advice) {
-        List<Stock> held = Inheritance.undelivered(Found.stocks(stocks), layout);
-        List<String> full = held.stream()
-                .filter(stock -> !stock.allTaken())
-                .map(Difference::holds)
-                .toList();
-        if (!full.isEmpty()) {
-            throw Refusals.of(name + " has undelivered items", full, advice);
+    /** Throws, with one of the two pieces of advice, unless the buffers and cells can go. */
+    public static void requireEmpty(String name, Losses losses, String forItems, String forOffsets) {
+        if (!losses.undelivered().isEmpty()) {
+            throw Refusals.of(name + " has undelivered items", losses.undelivered(), forItems);
         }
-        if (!held.isEmpty()) {
-            throw Refusals.of(
-                    name + " keeps items for later subscribers, though its present ones have taken them all",
-                    held.stream().map(Difference::holds).toList(),
-                    "wait until the log's time has passed, or drop them with `purge`");
+        if (!losses.lasting().isEmpty()) {
+            throw Refusals.of(name + " has a log whose offsets would begin again", losses.lasting(), forOffsets);
         }
     }
 

@@ -165,17 +165,6 @@ public final class Rollouts {
         }
     }
 
-    public List<Exports.Readers> readers(String name, Layout layout) {
-        try {
-            return calls.all(
-                    layout.shards(),
-                    shard -> leaders.call(
-                            shard, Exports.READERS, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE));
-        } catch (ClusterException e) {
-            throw Waiting.stopping() ? e : Refusals.cannotStop(name, e);
-        }
-    }
-
     /** What a running connector holds just now, without the contents. Looking first spares it a needless freeze. */
     public List<Found> glance(String name, Layout layout) {
         try {

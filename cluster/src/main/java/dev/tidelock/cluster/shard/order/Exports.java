@@ -15,7 +15,6 @@ import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
-import dev.tidelock.engine.Uncollected;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
@@ -30,8 +29,16 @@ public final class Exports {
     /** Longer than the delivery of a piece may take. */
     static final Duration ABANDONED_AFTER = Duration.ofSeconds(20);
 
-    /** Empty if the part is not there. */
-    public record Stocks(List<Stock> all) {}
+    /**
+     * Empty if the part is not there.
+     *
+     * @param withStakes false from release 0.6.0; see {@link OldStakes}
+     */
+    public record Stocks(List<Stock> all, boolean withStakes) {
+        public Stocks(List<Stock> all) {
+            this(all, true);
+        }
+    }
 
     /**
      * Asks for one piece of a drained part's contents.
@@ -45,14 +52,9 @@ public final class Exports {
     /** The record is null if this server did not hand out the piece before. */
     public record Piece(@Nullable ByteString record, long ticket, boolean more) {}
 
-    /** What a part knows of its readers that a deploy from scratch would not. See {@link dev.tidelock.engine.Admin#uncollected}. */
-    public record Readers(List<Uncollected> uncollected, List<String> usedLogs) {}
-
     public static final Method<Queries.PartOf, Stocks> COUNT =
             new Method<>("count", Queries.PartOf.class, Stocks.class);
     public static final Method<Queries.PartOf, Space> SPACE = new Method<>("space", Queries.PartOf.class, Space.class);
-    public static final Method<Queries.PartOf, Readers> READERS =
-            new Method<>("readers", Queries.PartOf.class, Readers.class);
     public static final Method<Fetch, Piece> FETCH = new Method<>("export", Fetch.class, Piece.class);
 
     private static final Piece LOST = new Piece(null, 0, false);
@@ -90,24 +92,19 @@ public final class Exports {
     }
 
     void serve(Calls calls) {
-        calls.serve(
-                COUNT,
-                part -> new Stocks(Waiting.result(copies.requireHost(part.shard())
-                        .<List<Stock>>look(
-                                part.deployment(), (admin, done) -> admin.count(part.deployment(), done::complete)))));
-        calls.serve(
-                READERS,
-                part -> Waiting.result(copies.requireHost(part.shard())
-                        .<Readers>look(part.deployment(), (admin, done) -> {
-                            List<String> logs = admin.usedLogs(part.deployment());
-                            admin.uncollected(part.deployment(), found -> done.complete(new Readers(found, logs)));
-                        })));
+        calls.serve(COUNT, part -> new Stocks(count(part)));
+        calls.serve(OldStakes.READERS, part -> OldStakes.of(count(part)));
         calls.serve(
                 SPACE,
                 part -> Waiting.result(copies.requireHost(part.shard())
                         .<Space>look(
                                 part.deployment(), (admin, done) -> done.complete(admin.space(part.deployment())))));
         calls.serve(FETCH, this::fetch);
+    }
+
+    private List<Stock> count(Queries.PartOf part) {
+        return Waiting.result(copies.requireHost(part.shard())
+                .<List<Stock>>look(part.deployment(), (admin, done) -> admin.count(part.deployment(), done::complete)));
     }
 
     private Piece fetch(Fetch fetch) {

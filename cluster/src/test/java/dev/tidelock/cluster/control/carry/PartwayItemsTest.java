@@ -500,7 +500,7 @@ class PartwayItemsTest {
     }
 
     private static List<Found> twoDelayed(Stock.@Nullable Span span) {
-        return List.of(new Found(0, new Stock(End.Kind.POP, "x->y", 2, 0, -2, false, 0, span, false)));
+        return List.of(new Found(0, new Stock(End.Kind.POP, "x->y", 2, 0, -2, false, 0, span, List.of())));
     }
 
     private static Bequest withLetters(String before, String after) {
