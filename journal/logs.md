@@ -13,7 +13,8 @@ Before 0.6.0 a taken item was gone. A second reader needed a redeploy and a buff
 | What does a laggard do? | It holds writers back, and `status` names it. | Dropping its items would be a silent loss. |
 | And a throwaway name? | It holds nothing, so a killed `take --follow` cannot fill the log. Behind the oldest item it is refused until it seeks. | Moving it on after one refusal would hide the gap from a library that had started that take ahead. |
 | What if a filter fails? | One take is refused in the item's place, and the cursor passes. | A dead letter would concern every subscriber. Stopping would let one bad item fill the log. |
-| What becomes of unacknowledged takes in a seek? | The libraries drop them, and HTTP keeps them unless asked. | A library's reader gets its kept items first, so it would begin with items that it had not sought. |
+| What becomes of unacknowledged takes in a seek? | The libraries drop them, and HTTP keeps them unless asked. Those that are sought, and that the log has dropped, stay. | A library's reader gets its kept items first, so it would begin with items that it had not sought. |
+| Do unacknowledged takes hold items in the log? | No. They are kept as outcomes, and a seek spares them. | An HTTP reader that never says `done` would fill the log and stop its writers. It would also need a new format, and do nothing for items that had gone already. |
 
 ## What checks it
 
@@ -28,7 +29,7 @@ Before 0.6.0 a taken item was gone. A second reader needed a redeploy and a buff
 ## Limits
 
 - Libraries before 0.6.0 do not say that a name is throwaway. If such a reader is killed, its name holds items until it is forgotten.
-- A seek over partitions is not atomic. After a refusal some may have moved.
+- A seek over partitions is tried at all first, but is not atomic. A fault between the two can leave it half done, which it then says.
 
 ## The speed of a replay
 

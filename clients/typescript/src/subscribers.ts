@@ -3,7 +3,7 @@
 import type { Connection } from "./connection.js";
 import { TidelockError } from "./errors.js";
 import { SessionSettings } from "./options.js";
-import { closeAll } from "./partitions.js";
+import { closeAll, type Partitions } from "./partitions.js";
 import type { Session } from "./session.js";
 import { toNumber } from "./wire.js";
 
@@ -31,12 +31,27 @@ export async function seek(
 ): Promise<Position[]> {
   const settings = new SessionSettings({ client });
   settings.seek = { to: target instanceof Date ? target.toISOString() : String(target), where, acknowledge: true };
-  return (await visit(connection, port, settings)).map(({ atOpen, window }) => {
-    if (!(atOpen && Object.hasOwn(atOpen, "offset"))) {
-      throw new TidelockError("BAD_REQUEST", "a seek needs servers of release 0.6.0");
-    }
-    return { partition: window.partition, offset: toNumber(atOpen.offset), nextSeq: toNumber(atOpen.nextSeq) };
-  });
+  const partitions = await connection.open(port, settings, false);
+  const results = await Promise.allSettled(partitions.sessions.map((session) => positionOf(partitions, session)));
+  await closeAll(partitions.sessions);
+  const moved = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
+  const failures: TidelockError[] = results.flatMap((result) => (result.status === "rejected" ? [result.reason] : []));
+  const [cause] = failures;
+  if (!cause) return moved;
+  if (!moved.length && (results.length === 1 || failures.every(({ code }) => code !== "UNREACHABLE"))) throw cause;
+  // The server has tried the seek at all partitions, so only a fault or a race gets here.
+  const done = `the partitions [${moved.map(({ partition }) => partition).join(", ")}] of ${port} have moved`;
+  const advice = `and the others may not have. Seek again. The cause: ${cause.message}`;
+  throw new TidelockError("UNREACHABLE", `the seek is half done: ${done}, ${advice}`);
+}
+
+async function positionOf(partitions: Partitions, session: Session): Promise<Position> {
+  await partitions.one(session.window.partition);
+  const { atOpen, window } = session;
+  if (!(atOpen && Object.hasOwn(atOpen, "offset"))) {
+    throw new TidelockError("BAD_REQUEST", "a seek needs servers of release 0.6.0");
+  }
+  return { partition: window.partition, offset: toNumber(atOpen.offset), nextSeq: toNumber(atOpen.nextSeq) };
 }
 
 export async function forget(connection: Connection, port: string, client: string): Promise<void> {

@@ -50,7 +50,8 @@ export class Tidelock {
   /**
    * Sets the cursor and the filter of a subscriber at a log's port, in each partition. It ends the name's sessions and
    * drops what they had not acknowledged, so its next reader begins with the item that was sought. It fails with `GONE`
-   * if that is no longer kept. Other partitions may then have moved.
+   * if that is no longer kept. A refusal changes nothing. If a fault leaves the seek half done, it fails with
+   * `UNREACHABLE` and names the partitions that have moved.
    */
   seek(port: string, client: string, to: SeekTarget, options: SeekOptions = {}): Promise<Position[]> {
     return seek(this.#connection, port, client, to, options);

@@ -300,7 +300,8 @@ class Tidelock:
 
         `to` is "oldest", "newest", an offset or a time. `where` is CEL over `value`, the item as it was put. It ends
         the name's sessions and drops what they had not acknowledged, so its next reader begins with the item that was
-        sought. It raises `GONE` if that is no longer kept. Other partitions may then have moved.
+        sought. It raises `GONE` if that is no longer kept. A refusal changes nothing. If a fault leaves the seek half
+        done, it raises `UNREACHABLE` and names the partitions that have moved.
         """
         return ERRANDS.run(_subscribers.seek(self._connection, port, client, to, where))
 

@@ -281,14 +281,16 @@ class Response(_message.Message):
     def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., saved_through: _Optional[int] = ..., subscribed: bool = ...) -> None: ...
 
 class Seek(_message.Message):
-    __slots__ = ["acknowledge", "to", "where"]
+    __slots__ = ["acknowledge", "to", "trial", "where"]
     ACKNOWLEDGE_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
+    TRIAL_FIELD_NUMBER: _ClassVar[int]
     WHERE_FIELD_NUMBER: _ClassVar[int]
     acknowledge: bool
     to: str
+    trial: bool
     where: str
-    def __init__(self, to: _Optional[str] = ..., where: _Optional[str] = ..., acknowledge: bool = ...) -> None: ...
+    def __init__(self, to: _Optional[str] = ..., where: _Optional[str] = ..., acknowledge: bool = ..., trial: bool = ...) -> None: ...
 
 class Subscribe(_message.Message):
     __slots__ = ["partitions"]

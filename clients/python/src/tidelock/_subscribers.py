@@ -1,11 +1,13 @@
 """Moves and ends the subscribers of logs, in each partition. It runs on the network's loop."""
 
+import asyncio
 from dataclasses import dataclass
 from datetime import datetime, timezone
 
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError
 from tidelock._options import MAX_WINDOW, SessionOptions
+from tidelock._partitions import Partitions
 from tidelock._ports import Connection
 from tidelock._session import Session
 
@@ -27,12 +29,32 @@ async def seek(connection: Connection, port: str, client: str, to: Target, where
     options = SessionOptions(client, None, MAX_WINDOW, False)
     options.seek = wire.Seek(to=str(to), where=where, acknowledge=True)
     try:
-        sessions = await _open_each(connection, port, options)
-        if not all(each.at_open.HasField("offset") for each in sessions):
-            raise TidelockError(Code.BAD_REQUEST, "a seek needs servers of release 0.6.0")
-        return [Position(each.window.partition, each.at_open.offset, each.at_open.next_seq) for each in sessions]
+        partitions = await connection.open(port, options, puts=False)
+        results = await asyncio.gather(*(_position(partitions, index) for index in partitions.sessions))
     finally:
         await connection.give_up(options)
+    moved = [each for each in results if isinstance(each, Position)]
+    failures = [each for each in results if isinstance(each, TidelockError)]
+    if not failures:
+        return moved
+    if not moved and (len(results) == 1 or all(each.code is not Code.UNREACHABLE for each in failures)):
+        raise failures[0]
+    # The server has tried the seek at all partitions, so only a fault or a race gets here.
+    raise TidelockError(
+        Code.UNREACHABLE,
+        f"the seek is half done: the partitions {[each.partition for each in moved]} of {port} have moved,"
+        f" and the others may not have. Seek again. The cause: {failures[0]}",
+    )
+
+
+async def _position(partitions: Partitions, index: int) -> Position | TidelockError:
+    try:
+        session = (await partitions.one(index)).only()
+    except TidelockError as error:
+        return error
+    if not session.at_open.HasField("offset"):
+        return TidelockError(Code.BAD_REQUEST, "a seek needs servers of release 0.6.0")
+    return Position(session.window.partition, session.at_open.offset, session.at_open.next_seq)
 
 
 async def forget(connection: Connection, port: str, client: str) -> None:

@@ -9,7 +9,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a cluster, safe to use from any thread. It dials servers as its sessions need them.
@@ -152,35 +151,28 @@ public final class Tidelock implements AutoCloseable {
 
     /**
      * Sets the cursor and the filter of a subscriber at a log's port, in each partition. It ends the name's sessions, and drops
-     * the items that they had not acknowledged. So the name's next reader begins with the item that was sought.
+     * the items that they had not acknowledged. So the name's next reader begins with the item that was sought, even one that
+     * only its unacknowledged takes still hold.
      *
-     * @throws TidelockException with {@code GONE} if that is no longer kept. Other partitions may have moved.
+     * @throws TidelockException with {@code GONE} if that is no longer kept. A refusal changes nothing. If a fault leaves the
+     *     seek half done, the code is {@code UNREACHABLE} and the message names the partitions that have moved.
      */
     public List<Seek.Position> seek(String port, String client, Seek seek) {
-        return atEachPartition(
-                port,
-                client,
-                seek,
-                session -> CompletableFuture.completedFuture(new Seek.Position(
-                        session.partition, offsetOf(session), session.atOpen().getNextSeq())));
+        Partitions opened = open(port, SessionOptions.named(client), false, Terms.seeking(seek));
+        try {
+            return Seeks.positions(opened);
+        } finally {
+            Futures.await(opened.close());
+        }
     }
 
     /** Erases a reader's name from a port, with the items that it has not acknowledged. A log then keeps nothing more for it. */
     public void forget(String port, String client) {
-        var unused =
-                atEachPartition(port, client, null, session -> session.erase().thenApply(nothing -> session));
+        var unused = atEachPartition(port, client, session -> session.erase().thenApply(nothing -> session));
     }
 
-    private static long offsetOf(Session session) {
-        if (!session.atOpen().hasOffset()) {
-            throw new TidelockException(TidelockException.Code.BAD_REQUEST, "a seek needs servers of release 0.6.0");
-        }
-        return session.atOpen().getOffset();
-    }
-
-    private <T> List<T> atEachPartition(
-            String port, String client, @Nullable Seek seek, Function<Session, CompletableFuture<T>> action) {
-        Partitions opened = open(port, SessionOptions.named(client), false, Terms.seeking(seek));
+    private <T> List<T> atEachPartition(String port, String client, Function<Session, CompletableFuture<T>> action) {
+        Partitions opened = open(port, SessionOptions.named(client), false, Terms.PLAIN);
         try {
             return opened.all.stream()
                     .map(partition -> Futures.await(

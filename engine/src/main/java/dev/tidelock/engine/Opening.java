@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param follows the generation that the name must be in, unless it is in {@code generation} already; or
  *     {@link #ANY_GENERATION}. It keeps out a late copy of a session's first opening.
  * @param owner what all streams of one library's session show, or 0
- * @param seek with {@code resume}, at a log's port: the generation begins only if the cursor can be set, and together with that
+ * @param seek with {@code resume}, at a log's port: the generation begins only if the cursor can be set, and together with that.
+ *     Without, it is only tried.
  * @param renumber with {@code resume}, at a port that stamps: the name's numbers begin anew, at one that the generation picks
  */
 public record Opening(

@@ -123,7 +123,7 @@ public record PartReport(
     /**
      * One subscriber of a log.
      *
-     * @param lag the items from its offset on, whether or not they pass its filter
+     * @param lag the items that it has not acknowledged, and those from its offset on, whether or not they pass its filter
      * @param lagMillis the age of the first of those. It may be a second, or a tenth, too much.
      * @param lastFailure of its filter, since the term began
      */

@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * @param number an offset, or a time of day in milliseconds
  * @param where a valid CEL expression over {@code value}, or empty
- * @param acknowledges whether its kept outcomes go, as if it had said {@code done}
+ * @param acknowledges whether its kept outcomes go, as if it had said {@code done}, but for sought items that the log has dropped
  */
 public record Seek(Target to, long number, String where, boolean acknowledges) {
     /** What is wrong with that filter, in one line. Compiling it is too slow for an engine's or a network's thread. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.regex.Pattern;
 
 /**
  * A log's items as it stores and gives them: {@code {"offset", "at", "value"}}, with {@code "valueBase64"} for opaque bytes.
@@ -16,6 +17,9 @@ public final class LogItems {
     private static final byte[] BEFORE_TIME = ",\"at\":\"".getBytes(US_ASCII);
     private static final byte[] BEFORE_VALUE = "\",\"value\":".getBytes(US_ASCII);
     private static final byte[] BEFORE_BYTES = "\",\"valueBase64\":\"".getBytes(US_ASCII);
+
+    private static final Pattern HEAD = Pattern.compile("\\{\"offset\":\\d{1,18},\"at\":\".{24}\"");
+    private static final int LONGEST_HEAD = 64;
 
     private LogItems() {}
 
@@ -38,6 +42,12 @@ public final class LogItems {
         return Value.toKeep(UnsafeByteOperations.unsafeWrap(text.put((byte) '}').array()), false);
     }
 
+    /** Whether it begins as those that {@link #wrap} gives. */
+    public static boolean isOne(Value item) {
+        ByteString head = item.bytes().substring(0, Math.min(item.size(), LONGEST_HEAD));
+        return !item.opaque() && HEAD.matcher(head.toString(US_ASCII)).lookingAt();
+    }
+
     public static long offset(Value wrapped) {
         ByteString text = wrapped.bytes();
         return Long.parseLong(text.substring(BEFORE_OFFSET.length, timeStart(text) - BEFORE_TIME.length)
@@ -48,7 +58,7 @@ public final class LogItems {
         ByteString text = wrapped.bytes();
         int start = timeStart(text);
         return TimesOfDay.parse(text.substring(start, start + TimesOfDay.LENGTH).toStringUtf8())
-                .orElseThrow();
+                .orElse(0);
     }
 
     /** The item as it was put. */

@@ -36,14 +36,7 @@ public final class TimesOfDay {
         return known.text;
     }
 
-    /** As {@link #parse}, but gives the first whole millisecond that is not before the time. */
-    public static OptionalLong parseUpwards(String text) {
-        OptionalLong millis = parse(text);
-        boolean isWhole = millis.isEmpty() || OffsetDateTime.parse(text).getNano() % 1_000_000 == 0;
-        return isWhole ? millis : OptionalLong.of(millis.getAsLong() + 1);
-    }
-
-    /** Takes any offset and precision. Empty if the text is no time of RFC 3339. */
+    /** Takes any offset, and rounds down to a millisecond as {@code at} does. Empty if the text is no time of RFC 3339. */
     public static OptionalLong parse(String text) {
         try {
             return OptionalLong.of(OffsetDateTime.parse(text).toInstant().toEpochMilli());

@@ -21,7 +21,6 @@ import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
-import dev.tidelock.server.ports.Numberings;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.tunnel.Tunnels;
@@ -114,7 +113,7 @@ final class Drill {
                         network,
                         token.authenticator(),
                         new Ports(mockUp, metrics),
-                        new Numberings(Forwarder.toItself(new Ports(mockUp, metrics), network)),
+                        Forwarder.toItself(new Ports(mockUp, metrics), network),
                         new Relief(mockUp, metrics),
                         new ClientLocator(),
                         Tunnels.none(network),

@@ -18,7 +18,6 @@ import dev.tidelock.server.http.HttpServer;
 import dev.tidelock.server.http.Routes;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
-import dev.tidelock.server.ports.Numberings;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Authenticator;
@@ -150,7 +149,7 @@ public final class TidelockServer implements AutoCloseable {
                             network,
                             authenticator,
                             ports,
-                            new Numberings(forwarder),
+                            forwarder,
                             relief,
                             member.audience(),
                             new Tunnels(network, handler -> member.service("tunnels", handler)),

@@ -36,7 +36,7 @@ class TenantsTest {
     TenantsTest(@TempDir Path folder) throws IOException, InterruptedException {
         secured = new SecuredCluster(folder, 1);
         operator = as(Grants.ALL);
-        service = as(new Grants(List.of("msc-*"), List.of("shared/in"), List.of("shared/msc"), NONE));
+        service = as(new Grants(List.of("msc-*", "tmp-*", "cli-*"), List.of("shared/in"), List.of("shared/msc"), NONE));
         tenant = as(new Grants(NONE, NONE, NONE, List.of("own/*")));
         Connector shared = Treo.compileText(
                 "shared",
@@ -56,10 +56,16 @@ class TenantsTest {
         put("own/in", "secret-writer", 1);
         put("own_secret/in", "secret-writer", 1);
         put("shared/in", "secret-writer", 1);
-        put("shared/in", "secret-writer", 2);
+        put("shared/in", "cli-secret", 1);
+        put("shared/in", "tmp-secret", 2);
         put("shared/in", "secret-early", 2);
         put("shared/in", "msc-early", 2);
-        await(() -> operator.post("why", "{'port': 'shared/in'}"), "in->secret is full", "secret-early", "msc-early");
+        await(
+                () -> operator.post("why", "{'port': 'shared/in'}"),
+                "in->secret is full",
+                "secret-early",
+                "tmp-secret",
+                "msc-early");
         await(() -> operator.get("/metrics"), "connector=\"own_secret\"", "connector=\"own\"");
         await(() -> operator.post("top", "{}"), "in->secret");
     }
@@ -80,7 +86,7 @@ class TenantsTest {
                 assertRefused(service, method, List.of("{'connector': 'shared'}", "{'name': 'shared'}"));
             }
         }
-        assertThat(operator.post("history", "{'connector': 'shared'}").body()).contains("secret-writer");
+        assertThat(operator.post("history", "{'connector': 'shared'}").body()).contains("secret-writer", "cli-secret");
         assertThat(service.post("history", "{'connector': 'shared'}").body().strip())
                 .isEqualTo("{\"steps\":[],\"next\":null}");
     }

@@ -289,7 +289,6 @@ final class LogHistory {
         private final Deque<SubscriberNote.Seek> seeks;
         private long least;
         private long most = ANY;
-        private long sinceMillis;
 
         /** Null if it is not known. */
         private @Nullable String where = "";
@@ -333,7 +332,7 @@ final class LogHistory {
             seeks.forEach(this::seek);
             if (waitedInVain) {
                 passOver(most, Long.MAX_VALUE, client + " waited in vain at " + port);
-                isHeldToTheEnd |= least == most && "".equals(where) && sinceMillis == 0;
+                isHeldToTheEnd |= least == most && "".equals(where);
             }
         }
 
@@ -341,21 +340,14 @@ final class LogHistory {
         private void allowFor(long takes) {
             if (takes > 0) {
                 isNew = false;
-                most = "".equals(where) && sinceMillis == 0 && !subscriber.isThrowaway
-                        ? Math.min(ANY, most + takes)
-                        : ANY;
+                most = "".equals(where) && !subscriber.isThrowaway ? Math.min(ANY, most + takes) : ANY;
             }
         }
 
         private void got(Call take, LogEntry entry) {
             moveTo(entry.offset(), take);
             if (where != null && !Boolean.TRUE.equals(verdict(entry))) {
-                report.add(
-                        INVENTED,
-                        1,
-                        "%s got offset %d, which does not pass its filter or is before its time",
-                        name(take),
-                        entry.offset());
+                report.add(INVENTED, 1, "%s got offset %d, which does not pass its filter", name(take), entry.offset());
             }
             standAt(entry.offset() + 1);
         }
@@ -387,7 +379,7 @@ final class LogHistory {
                 report.add(DOUBLED, 1, "%s met offset %d, though its subscriber was at %d", name(take), offset, least);
             } else if (isNew) {
                 noteDropped(offset - 1, take.answeredNs());
-            } else if (offset > most && "".equals(where) && sinceMillis == 0) {
+            } else if (offset > most && "".equals(where)) {
                 report.add(LOST, offset - most, "%s met offset %d in place of %d", name(take), offset, most);
             } else if (offset > most) {
                 passOver(most, offset, name(take) + " met offset " + offset);
@@ -404,9 +396,7 @@ final class LogHistory {
 
         /** Null if the filter fails. */
         private @Nullable Boolean verdict(LogEntry entry) {
-            return entry.epochMillis() < sinceMillis
-                    ? Boolean.FALSE
-                    : LogModel.verdict(requireNonNull(where), entry.item()).orElse(null);
+            return LogModel.verdict(requireNonNull(where), entry.item()).orElse(null);
         }
 
         private boolean mayCostTooMuch(LogEntry entry) {
@@ -424,7 +414,6 @@ final class LogHistory {
         private void seek(SubscriberNote.Seek seek) {
             long offset = seek.offset();
             standAt(Math.max(0, offset));
-            sinceMillis = 0;
             where = seek.where();
             if (offset == SubscriberNote.Seek.UNKNOWN) {
                 most = ANY;
@@ -439,7 +428,7 @@ final class LogHistory {
                 case "newest" ->
                     seen.tailMap(offset).values().stream().allMatch(item -> item.first.answeredNs() >= seek.sentNs());
                 default -> {
-                    sinceMillis = TimesOfDay.parse(seek.to()).orElse(0);
+                    long sinceMillis = TimesOfDay.parse(seek.to()).orElse(0);
                     Map.Entry<Long, Sighting> earlier = seen.lowerEntry(offset);
                     Sighting first = seen.get(offset);
                     yield TimesOfDay.parse(seek.to()).isEmpty()

@@ -21,11 +21,12 @@ import picocli.CommandLine.Parameters;
             "Set where a subscriber of a log goes on, and what it gets.",
             "",
             "  tidelock seek events/out --client billing --to oldest",
-            "  tidelock seek events/out --client billing --to 2030-01-31T08:00:00Z",
+            "  tidelock seek events/out --client billing --to 2026-01-31T08:00:00Z",
             "  tidelock seek events/out --client customs --to newest --where 'value.hazardous'"
         },
         description = "The name becomes a subscriber if it was none. Its sessions end, and the items that they had not"
-                + " acknowledged are dropped, so its next take gets the item that was sought.")
+                + " acknowledged are dropped, so its next take gets the item that was sought. `oldest` includes those items,"
+                + " even if the log has dropped them. A time past the newest item means `newest`.")
 final class SeekCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "CONNECTOR/PORT",
@@ -72,7 +73,11 @@ final class SeekCommand implements Callable<Integer> {
                                     position.offset(),
                                     positions.size() == 1 ? "" : " of partition " + position.partition()))));
         } catch (TidelockException e) {
-            throw e.code() == TidelockException.Code.GONE ? Failure.refused(String.valueOf(e.getMessage())) : e;
+            String message = String.valueOf(e.getMessage());
+            if (message.startsWith("the seek is half done")) {
+                throw Failure.unknown(message);
+            }
+            throw e.code() == TidelockException.Code.GONE ? Failure.refused(message) : e;
         }
         return 0;
     }

@@ -94,7 +94,7 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
 
     History.Trimmed trim(History.Trim request) {
         String name = request.connector();
-        long beforeMillis = HistoryRequest.time("before", request.before(), true);
+        long beforeMillis = HistoryRequest.time("before", request.before());
         return persist(name, () -> {
             List<Source> sources = sources(name);
             List<Boolean> answers = each(

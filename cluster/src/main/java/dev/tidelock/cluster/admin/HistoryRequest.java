@@ -35,11 +35,10 @@ record HistoryRequest(
         if (limit < 1 || limit > History.MOST_STEPS) {
             throw bad("'limit' is from 1 to " + History.MOST_STEPS + ", not " + limit);
         }
-        Place after = request.since() == null
-                ? Place.FIRST
-                : Place.before(Place.timeAt(time("since", request.since(), true)));
+        Place after =
+                request.since() == null ? Place.FIRST : Place.before(Place.timeAt(time("since", request.since())));
         long untilTime =
-                request.until() == null ? Long.MAX_VALUE : Place.timeAt(time("until", request.until(), false) + 1) - 1;
+                request.until() == null ? Long.MAX_VALUE : Place.timeAt(time("until", request.until()) + 1) - 1;
         if (request.after() != null) {
             List<@Nullable Long> numbers = Splitter.on('.')
                     .splitToStream(request.after())
@@ -55,13 +54,12 @@ record HistoryRequest(
         return new HistoryRequest(after, untilTime, textOf(key), numberOf(key), stepOf(request.step()), limit);
     }
 
-    /** @param upwards which way a time between two milliseconds goes */
-    static long time(String field, String text, boolean upwards) {
+    static long time(String field, String text) {
         OptionalLong ageMillis = Times.parse(text);
         if (ageMillis.isPresent()) {
             return Time.epochMillis() - Math.min(ageMillis.getAsLong(), Time.epochMillis());
         }
-        return (upwards ? TimesOfDay.parseUpwards(text) : TimesOfDay.parse(text))
+        return TimesOfDay.parse(text)
                 .orElseThrow(() -> bad("'" + field + "' is a time of RFC 3339, such as 2030-01-31T08:00:00Z,"
                         + " or an age such as 1d, not '" + text + "'"));
     }

@@ -140,7 +140,7 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
     /** For a log that a subscriber holds back, the end of a sentence about it. */
     private String laggard(String end) {
         return Optional.ofNullable(LogStatus.of(ends.get(End.Kind.POP, Buffer.nameAt(end)), 1))
-                .flatMap(LogStatus::laggard)
+                .flatMap(log -> log.laggard().filter(first -> first.offset() < log.next()))
                 .map(slowest ->
                         "; subscriber %s is furthest behind, at offset %d: let it take, `seek` it on, or `forget` it"
                                 .formatted(slowest.client(), slowest.offset()))

@@ -15,7 +15,7 @@ public record LogStatus(long oldest, long next, int subscribers, List<Subscriber
     /**
      * One subscriber.
      *
-     * @param lag the items from its offset on, whether or not they pass its filter
+     * @param lag the items that it has not acknowledged, and those from its offset on, whether or not they pass its filter
      * @param lagMs about how long ago the first of those came
      * @param lastFailure of its filter, under the shard's present leader
      */
@@ -50,7 +50,7 @@ public record LogStatus(long oldest, long next, int subscribers, List<Subscriber
         return new LogStatus(log.oldest(), log.next(), log.subscribers(), slowest);
     }
 
-    /** The one that holds the oldest item which any does. */
+    /** The one that holds the log's oldest item, or else the one that lags most. */
     public Optional<Subscriber> laggard() {
         return slowest.stream().findFirst().filter(first -> !first.throwaway() && first.lag() > 0);
     }

@@ -207,7 +207,7 @@ public final class KeyedBuffer extends Region {
     /** For its first output to report. Only what is ready to leave has an age. */
     public PartReport.@Nullable Delay delay(BufferEnd firstOutput) {
         return firstOutput.delay(
-                kind.waitsByDesign() ? 0 : store.held(),
+                kind.waitsByDesign() ? 0 : store.held() > 0 ? store.held() : kind.unacknowledgedItems(),
                 queues.subList(store.inputs(), queues.size() - 1).stream()
                         .mapToLong(Queue::ageMillis)
                         .reduce(kind.hiddenAgeMillis(), Math::max),

@@ -143,6 +143,11 @@ interface Kind {
         return 0;
     }
 
+    /** Those that are a backlog though it may no longer hold them, since their reader has only taken them ahead. */
+    default long unacknowledgedItems() {
+        return 0;
+    }
+
     /** Whether its items are no backlog, however many there are. */
     default boolean waitsByDesign() {
         return false;

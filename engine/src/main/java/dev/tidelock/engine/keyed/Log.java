@@ -27,6 +27,7 @@ final class Log implements Kind {
     private final Queue inlet;
     private final Marks marks;
     private final LogReader reader;
+    private final Lags lags;
     private final Subscribers subscribers;
     private final Runnable lookAgain;
 
@@ -40,7 +41,8 @@ final class Log implements Kind {
         marks = new Marks(table, definition.millis(), BETWEEN_MARKS_MILLIS);
         reader = new LogReader(table.part, inlet.items);
         lookAgain = inlet::wake;
-        subscribers = new Subscribers(table, reader, lookAgain);
+        lags = new Lags(table);
+        subscribers = new Subscribers(table, reader, lags, lookAgain);
         inlet.readBy(subscribers::noteSealed);
     }
 
@@ -91,7 +93,12 @@ final class Log implements Kind {
 
     @Override
     public long hiddenAgeMillis() {
-        return subscribers.lagMillis(subscribers.firstHeld());
+        return lags.ofLaggard().map(lags::millis).orElse(0L);
+    }
+
+    @Override
+    public long unacknowledgedItems() {
+        return lags.ofLaggard().map(Lags.Lag::unacknowledged).orElse(0L);
     }
 
     /** A key is the offset to begin at. */

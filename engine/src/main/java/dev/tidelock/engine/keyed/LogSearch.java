@@ -74,7 +74,6 @@ final class LogSearch implements Cursors.Search {
     }
 
     private Cursors.Finding gone(String what) {
-        return new Cursors.Refused(
-                Problem.GONE, what + " no longer kept; the oldest offset is " + items.start(), items.start());
+        return new Cursors.Refused(Problem.GONE, what + " no longer kept", items.start());
     }
 }

@@ -3,7 +3,6 @@ package dev.tidelock.engine.keyed;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
@@ -19,12 +18,12 @@ import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.LogStore;
 import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +93,7 @@ final class Subscribers implements Dispenser, Cursors {
     private final LogReader reader;
     private final Where.Desk filters;
     private final Runnable noteCursors;
+    private final Lags lags;
     private final int face;
     private final Map<String, Subscriber> byName = new LinkedHashMap<>();
     private final SortedMultiset<Long> heldOffsets = TreeMultiset.create();
@@ -107,7 +108,8 @@ final class Subscribers implements Dispenser, Cursors {
     private long filterFailures;
 
     /** @param noteCursors has the log look at what it may drop */
-    Subscribers(Table table, LogReader reader, Runnable noteCursors) {
+    Subscribers(Table table, LogReader reader, Lags lags, Runnable noteCursors) {
+        this.lags = lags;
         this.table = table;
         this.part = table.part;
         this.store = requireNonNull(table.store.log);
@@ -216,15 +218,6 @@ final class Subscribers implements Dispenser, Cursors {
     }
 
     private Where.@Nullable Verdict judge(Subscriber subscriber, long offset, LogReader.Stretch stretch) {
-        Effect.Subscribe cursor = subscriber.cursor;
-        if (cursor.sinceMillis() > 0) {
-            if (LogItems.epochMillis(stretch.items().apply(offset)) < cursor.sinceMillis()) {
-                return Where.Verdict.SKIP;
-            }
-            subscriber.cursor =
-                    new Effect.Subscribe(face, cursor.client(), cursor.offset(), cursor.holds(), 0, cursor.where());
-            part.write(subscriber.cursor);
-        }
         return subscriber.where == null ? Where.Verdict.PASS : subscriber.where.judge(offset, stretch, subscriber.wake);
     }
 
@@ -341,11 +334,35 @@ final class Subscribers implements Dispenser, Cursors {
     }
 
     @Override
-    public void set(String client, Seek seek, long offset) {
-        long sinceMillis = seek.to() == Seek.Target.TIME && offset == items.end() ? seek.number() : 0;
-        subscribe(new Effect.Subscribe(face, client, offset, true, sinceMillis, seek.where()))
-                .wake();
+    public void set(String client, long offset, String where) {
+        subscribe(new Effect.Subscribe(face, client, offset, true, 0, where)).wake();
         noteCursors.run();
+    }
+
+    @Override
+    public long oldest() {
+        return items.start();
+    }
+
+    @Override
+    public long next() {
+        return items.end();
+    }
+
+    @Override
+    public OptionalLong originOf(Chunk chunk) {
+        return items.originOf(chunk);
+    }
+
+    @Override
+    public String filterOf(String client) {
+        Subscriber subscriber = byName.get(client);
+        return subscriber == null ? "" : subscriber.cursor.where();
+    }
+
+    @Override
+    public void keepsOutcomesIn(Function<String, @Nullable Ledger> ledgers) {
+        lags.ledgers = ledgers;
     }
 
     @Override
@@ -370,40 +387,22 @@ final class Subscribers implements Dispenser, Cursors {
         return subscriber == null ? OptionalLong.empty() : OptionalLong.of(subscriber.cursor.offset());
     }
 
-    /** How long ago the item at that offset came, or the oldest if that is gone. It is 0 at the log's end. */
-    long lagMillis(long offset) {
-        long first = Math.max(offset, items.start());
-        if (first >= items.end()) {
-            return 0;
-        }
-        long cameMillis = items.unloadedAt(first) == null
-                ? LogItems.epochMillis(items.at(first))
-                : items.epochMillisAt(first).orElse(store.newestMillis());
-        return Math.max(0, part.timeOfDay.peek() - cameMillis);
-    }
-
     PartReport.Log report() {
-        List<PartReport.Subscriber> slowest = byName.values().stream()
-                .collect(Comparators.least(
-                        PartReport.Log.MOST_LISTED,
-                        Comparator.comparing((Subscriber each) -> !each.cursor.holds())
-                                .thenComparingLong(each -> each.cursor.offset())
-                                .thenComparing(each -> each.cursor.client())))
-                .stream()
+        List<PartReport.Subscriber> slowest = lags.slowest(PartReport.Log.MOST_LISTED).stream()
                 .map(this::report)
                 .toList();
         return new PartReport.Log(items.start(), items.end(), byName.size(), slowest, filterFailures);
     }
 
-    private PartReport.Subscriber report(Subscriber subscriber) {
-        Effect.Subscribe cursor = subscriber.cursor;
+    private PartReport.Subscriber report(Lags.Lag lag) {
+        Effect.Subscribe cursor = lag.cursor();
         return new PartReport.Subscriber(
                 cursor.client(),
                 cursor.offset(),
-                items.end() - cursor.offset(),
-                lagMillis(cursor.offset()),
+                lag.items(),
+                lags.millis(lag),
                 !cursor.holds(),
                 Strings.emptyToNull(cursor.where()),
-                subscriber.lastFailure);
+                requireNonNull(byName.get(cursor.client())).lastFailure);
     }
 }

@@ -139,8 +139,12 @@ public final class PortEnd extends OwnEnd {
     }
 
     /** Null unless the port is a log's. */
-    @Nullable
-    Cursors cursors() {
+    public @Nullable Ledger ledgerOf(String client) {
+        ClientLane lane = existingLane(client);
+        return lane == null ? null : lane.ledger;
+    }
+
+    public @Nullable Cursors cursors() {
         return dispenser == null ? null : dispenser.cursors();
     }
 

@@ -19,6 +19,7 @@ final class Seeking {
     private final Seek seek;
     private final Cursors cursors;
     private final Cursors.Search search;
+    private final KeptOffsets kept;
 
     private Seeking(PortSession session, ClientLane lane, Opening opening, Cursors cursors) {
         this.session = session;
@@ -27,6 +28,7 @@ final class Seeking {
         this.seek = requireNonNull(opening.seek());
         this.cursors = cursors;
         this.search = cursors.search(lane.ledger.client(), seek);
+        this.kept = new KeptOffsets(lane.part.context, lane.ledger, cursors, seek);
     }
 
     /** The session has joined the lane as an onlooker, so it ends with the name, the port or its generation. */
@@ -50,23 +52,58 @@ final class Seeking {
         if (lane.isInDoubt()) {
             lane.whenErasable(this::proceed);
         } else if (current == opening.generation() && cursors.offsetOf(client).isPresent()) {
-            finish(current, cursors.offsetOf(client).getAsLong());
+            long cursor = cursors.offsetOf(client).getAsLong();
+            if (!seek.acknowledges()) {
+                finish(current, cursor);
+            } else if (kept.scan(this::proceed)) {
+                finish(current, kept.firstSpared().orElse(cursor));
+            }
         } else if (lane.port.generations.admit(session, client, current, opening)) {
-            switch (search.proceed(this::proceed)) {
-                case null -> {}
-                case Cursors.Found(long offset) -> {
-                    cursors.set(client, seek, offset);
-                    if (seek.acknowledges()) {
-                        lane.acknowledge(lane.position() - 1);
-                    }
-                    finish(current, offset);
-                }
-                case Cursors.Refused(Problem problem, String reason, long oldest) -> {
-                    session.tell(caller -> caller.sought(oldest));
-                    session.fail(problem, reason);
-                }
+            Cursors.Finding finding = search.proceed(this::proceed);
+            if (finding != null && (!mayLackKeptItems(finding) || kept.scan(this::proceed))) {
+                conclude(current, finding);
             }
         }
+    }
+
+    /** Any other seek that finds its offset has all later items in the log. */
+    private boolean mayLackKeptItems(Cursors.Finding finding) {
+        return seek.acknowledges()
+                && switch (finding) {
+                    case Cursors.Found _ -> seek.to() == Seek.Target.OLDEST;
+                    case Cursors.Refused refused -> refused.problem() == Problem.GONE;
+                };
+    }
+
+    private void conclude(long current, Cursors.Finding finding) {
+        boolean isScanned = mayLackKeptItems(finding);
+        if (isScanned && kept.hasOnlyCopies()) {
+            KeptOffsets.Move move = kept.sparing();
+            if (move == null) {
+                refuse(kept.wouldDrop());
+            } else {
+                make(current, move);
+            }
+            return;
+        }
+        switch (finding) {
+            case Cursors.Found(long offset) ->
+                make(current, new KeptOffsets.Move(offset, offset, seek.acknowledges() ? lane.position() - 1 : 0));
+            case Cursors.Refused refused -> refuse(isScanned ? kept.withOldest(refused) : refused);
+        }
+    }
+
+    private void make(long current, KeptOffsets.Move move) {
+        if (opening.resume()) {
+            cursors.set(lane.ledger.client(), move.cursor(), seek.where());
+            lane.acknowledge(move.done());
+        }
+        finish(current, move.offset());
+    }
+
+    private void refuse(Cursors.Refused refused) {
+        session.tell(caller -> caller.sought(refused.oldest()));
+        session.fail(refused.problem(), refused.message());
     }
 
     private void finish(long current, long offset) {

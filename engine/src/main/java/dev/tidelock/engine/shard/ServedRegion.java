@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.end.Cursors;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -55,6 +56,10 @@ final class ServedRegion extends AssembledRegion {
     void serveFrom(KeyedBuffer source) {
         buffer = source;
         port().dispenser = source.dispenser();
+        Cursors cursors = port().cursors();
+        if (cursors != null) {
+            cursors.keepsOutcomesIn(port()::ledgerOf);
+        }
     }
 
     /** The ends that the one of that kind waits for. */

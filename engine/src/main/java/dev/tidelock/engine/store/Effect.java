@@ -402,7 +402,7 @@ public sealed interface Effect {
      *
      * @param offset of the next item that it gets or passes over
      * @param holds whether the log keeps its items for it
-     * @param sinceMillis it passes over the items that came earlier
+     * @param sinceMillis 0, but from release 0.6.0, which passed over the items that came earlier
      * @param where it passes over the items that fail this test; empty for none
      */
     record Subscribe(int end, String client, long offset, boolean holds, long sinceMillis, String where)

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
@@ -220,6 +221,14 @@ public final class Items {
     /** The items from the index up to the result lie in the same chunk, or are all loose. */
     public long stretchEnd(long index) {
         return index < tail.start() ? segmentAt(index).end : end();
+    }
+
+    /** The number that the chunk's first item has, or would have. Empty unless some of the items lie in it. */
+    public OptionalLong originOf(Chunk chunk) {
+        return Streams.stream(segments())
+                .filter(segment -> !segment.isLoose() && segment.chunk().equals(chunk))
+                .mapToLong(Segment::origin)
+                .findFirst();
     }
 
     public record InChunk(Chunk chunk, int index) {}

@@ -64,6 +64,7 @@ public final class Ledger {
     private long keptBytes;
     private long heapBytes;
     private long timeouts;
+    private long looseItems;
 
     /** Null until a request is saved, which at most ports is never. */
     private @Nullable SavedRequests saved;
@@ -217,7 +218,7 @@ public final class Ledger {
         while (nextSeq > firstSeq) {
             OutcomePage page = pages.at(pages.end() - 1);
             nextSeq = Math.max(firstSeq, page.firstSeq);
-            count(page, -page.keptBytes, -page.heapBytes, -page.timeouts);
+            discount(page);
             page.release((int) (nextSeq - page.firstSeq), page.count, sharing);
             pages.dropFrom(pages.end() - 1);
         }
@@ -362,13 +363,7 @@ public final class Ledger {
     }
 
     public long keptItems() {
-        long items = describeSealed().stream()
-                .mapToLong(run -> run.outcomes().itemsFrom(run.skip()))
-                .sum();
-        for (long seq = done + 1; seq < nextSeq; seq++) {
-            items += find(seq) instanceof Effect.Use use && use.value() == null ? 0 : 1;
-        }
-        return items;
+        return looseItems + (sealed == null ? 0 : sealed.items());
     }
 
     /** Whether each item that it keeps is known to pass the test. One that lies in a chunk is not. */
@@ -446,6 +441,7 @@ public final class Ledger {
             sharing.interrupt();
             items.hold(sharing);
             count(page, items.bytes, items.heapBytes, 0);
+            countItems(page, run.count());
         }
         advance(run.count());
     }
@@ -480,7 +476,7 @@ public final class Ledger {
             int from = (int) (done + 1 - page.firstSeq);
             int to = (int) Math.min(page.count, lastSeq + 1 - page.firstSeq);
             if (to == page.count) {
-                count(page, -page.keptBytes, -page.heapBytes, -page.timeouts);
+                discount(page);
                 pages.dropBefore(pages.start() + 1);
             } else {
                 for (int place = from; place < to; place++) {
@@ -502,6 +498,23 @@ public final class Ledger {
 
     private void count(OutcomePage page, @Nullable Object content, int sign) {
         count(page, sign * bytes(content), sign * heapBytes(content), content instanceof String ? sign : 0);
+        countItems(page, isItem(content) ? sign : 0);
+    }
+
+    private static boolean isItem(@Nullable Object content) {
+        return content instanceof Value
+                || content instanceof Chunk
+                || (content instanceof Effect.Use refusal && refusal.value() != null);
+    }
+
+    private void countItems(OutcomePage page, int more) {
+        page.keptItems += more;
+        looseItems += more;
+    }
+
+    private void discount(OutcomePage page) {
+        count(page, -page.keptBytes, -page.heapBytes, -page.timeouts);
+        countItems(page, -page.keptItems);
     }
 
     private void count(OutcomePage page, int moreBytes, int moreHeapBytes, int moreTimeouts) {

@@ -15,6 +15,7 @@ abstract sealed class OutcomePage {
     int keptBytes;
     int heapBytes;
     int timeouts;
+    int keptItems;
 
     private OutcomePage(long firstSeq, int count) {
         this.firstSeq = firstSeq;

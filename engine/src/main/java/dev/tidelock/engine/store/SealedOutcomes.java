@@ -12,6 +12,7 @@ final class SealedOutcomes {
     private final NavigableMap<Long, OutcomeChunk> byLastSeq = new TreeMap<>();
     private long done;
     private long bytes;
+    private long items;
 
     SealedOutcomes(int end, int lane, long done) {
         this.end = end;
@@ -28,6 +29,12 @@ final class SealedOutcomes {
         return bytes;
     }
 
+    /** How many of them are completed takes. */
+    long items() {
+        OutcomeChunk first = byLastSeq.firstEntry().getValue();
+        return items - first.itemsFrom(0) + first.itemsFrom(from(done + 1).skip());
+    }
+
     boolean isEmpty() {
         return byLastSeq.isEmpty();
     }
@@ -35,12 +42,15 @@ final class SealedOutcomes {
     void add(long lastSeq, OutcomeChunk outcomes) {
         byLastSeq.put(lastSeq, outcomes);
         bytes += outcomes.chunk().itemBytes();
+        items += outcomes.itemsFrom(0);
     }
 
     void forgetThrough(long seq) {
         done = Math.max(done, seq);
         while (!byLastSeq.isEmpty() && byLastSeq.firstKey() <= seq) {
-            bytes -= byLastSeq.pollFirstEntry().getValue().chunk().itemBytes();
+            OutcomeChunk gone = byLastSeq.pollFirstEntry().getValue();
+            bytes -= gone.chunk().itemBytes();
+            items -= gone.itemsFrom(0);
         }
     }
 

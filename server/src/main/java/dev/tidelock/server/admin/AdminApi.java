@@ -219,7 +219,7 @@ public final class AdminApi implements AutoCloseable {
             return cluster.history(request);
         }
         try {
-            return cluster.history(request, new History.Scope(grants::allows, grants.clients()));
+            return cluster.history(request, new History.Scope(grants::allows, grants.listedClients()));
         } catch (ClusterException e) {
             if (e.kind() == ClusterException.Kind.NOT_FOUND) {
                 throw Failure.FORBIDDEN.because("the token has no right on the connector '" + request.connector()

@@ -12,7 +12,7 @@ import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
-import dev.tidelock.server.ports.Numberings;
+import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
@@ -90,7 +90,7 @@ public final class GrpcServer implements Closeable {
             Network network,
             Authenticator authenticator,
             Ports ports,
-            Numberings numberings,
+            Forwarder forwarder,
             Relief relief,
             ClientLocator clientLocator,
             Tunnels tunnels,
@@ -106,7 +106,7 @@ public final class GrpcServer implements Closeable {
             var stream = new PortStream(
                     call,
                     ports,
-                    numberings,
+                    forwarder,
                     relief,
                     metrics,
                     new WaitingPuts(plan.streamedPuts),

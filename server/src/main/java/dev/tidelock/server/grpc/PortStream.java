@@ -14,10 +14,12 @@ import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Batch;
+import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.Numberings;
 import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.ports.SeekTrial;
 import dev.tidelock.server.ports.ShardSession;
 import dev.tidelock.server.relief.FeedSession;
 import dev.tidelock.server.relief.ReaderRelief;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class PortStream extends ServerCall.Listener<Request> {
     private final ServerCall<Request, PortResponse> call;
     private final Ports ports;
-    private final Numberings numberings;
+    private final Forwarder forwarder;
     private final Relief relief;
     private final Metrics metrics;
     private final RoundTrips roundTrips;
@@ -72,7 +74,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     PortStream(
             ServerCall<Request, PortResponse> call,
             Ports ports,
-            Numberings numberings,
+            Forwarder forwarder,
             Relief relief,
             Metrics metrics,
             WaitingPuts waitingPuts,
@@ -87,7 +89,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         this.streamTransport = streamTransport;
         this.tunnels = tunnels;
         this.ports = ports;
-        this.numberings = numberings;
+        this.forwarder = forwarder;
         this.relief = relief;
         this.metrics = metrics;
         thread = network.current();
@@ -193,11 +195,24 @@ final class PortStream extends ServerCall.Listener<Request> {
     /** The writer's numbering is judged by a view that is at least as new as the route or the directions. */
     private CompletableFuture<Route> locate(PortClient admitted) {
         CompletableFuture<Route> route = ports.locate(admitted);
+        if (SeekTrial.isOwedTo(admitted.open())) {
+            return route.exceptionallyComposeAsync(
+                    thrown -> new SeekTrial(forwarder)
+                            .atEach(
+                                    ApiException.from(thrown)
+                                            .error()
+                                            .getPartitioning()
+                                            .getCount(),
+                                    admitted,
+                                    thread)
+                            .thenCompose(_ -> route),
+                    thread);
+        }
         if (!Numberings.isOwedTo(admitted.open())) {
             return route;
         }
         return route.handle((_, _) -> admitted)
-                .thenComposeAsync(writer -> numberings.of(writer, thread), thread)
+                .thenComposeAsync(writer -> new Numberings(forwarder).of(writer, thread), thread)
                 .thenComposeAsync(
                         verdict -> {
                             numbering = verdict;

@@ -6,12 +6,9 @@ import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory;
-import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.keys.PartitionNames;
-import dev.tidelock.server.api.AnswerClaim;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.security.AccessGrant;
 import io.netty.util.concurrent.EventExecutor;
@@ -48,9 +45,7 @@ public final class Numberings {
         if (connectors.isEmpty()) {
             return CompletableFuture.completedFuture(Numbering.PRESENT);
         }
-        // A peek's answer is small, and so takes no room.
-        var requester = new Requester(
-                thread, new AnswerClaim(MemoryPlan.ofServer().answers, new Outlet(), () -> true, () -> {}));
+        Requester requester = Requester.ofSmallAnswers(thread);
         var verdict = new CompletableFuture<Numbering>();
         var unlessEarlier = new AtomicReference<>(Numbering.PRESENT);
         var left = new AtomicInteger(connectors.size());

@@ -19,7 +19,7 @@ final class Seeks {
     private Seeks() {}
 
     static boolean isIn(Open open) {
-        return open.hasSeek() && open.getResume();
+        return open.hasSeek() && (open.getResume() || open.getSeek().getTrial());
     }
 
     /** Null if it has none. Throws if it is not well formed. */
@@ -27,8 +27,11 @@ final class Seeks {
         if (!isIn(open)) {
             return null;
         }
+        if (open.getResume() && open.getSeek().getTrial()) {
+            throw Failure.BAD_REQUEST.because("the trial of a seek cannot `resume`");
+        }
         String to = open.getSeek().getTo();
-        OptionalLong millis = TimesOfDay.parseUpwards(to);
+        OptionalLong millis = TimesOfDay.parse(to);
         Seek.Target target = switch (to) {
             case "oldest" -> Seek.Target.OLDEST;
             case "newest" -> Seek.Target.NEWEST;

@@ -4,6 +4,7 @@ import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Wildcard;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +20,10 @@ public record Grants(
         List<String> clients, List<String> put, List<String> take, List<String> admin, List<String> monitor) {
     public static final Grants ALL = new Grants(List.of("*"), List.of("*"), List.of("*"), List.of("*"));
 
+    private static final List<String> THROWAWAY_STEMS = List.of("tmp", "cli");
+    private static final List<String> THROWAWAY_SAMPLES =
+            List.of("tmp-" + new UUID(0, 0), "tmp-ephemeral-" + new UUID(0, 0), "cli-" + "0".repeat(16));
+
     public Grants {
         clients = List.copyOf(clients);
         put = List.copyOf(put);
@@ -33,6 +38,23 @@ public record Grants(
 
     public boolean owns(String client) {
         return anyMatches(clients, client);
+    }
+
+    /**
+     * The patterns of the names that an answer may show as the holder's. Many tokens have those of throwaway names, so such a name is
+     * only theirs who know it.
+     */
+    public List<String> listedClients() {
+        return clients.stream().filter(pattern -> !isShared(pattern)).toList();
+    }
+
+    public boolean lists(String client) {
+        return anyMatches(listedClients(), client);
+    }
+
+    private static boolean isShared(String pattern) {
+        return THROWAWAY_STEMS.stream().anyMatch(pattern::startsWith)
+                && THROWAWAY_SAMPLES.stream().anyMatch(new Wildcard(pattern)::matches);
     }
 
     public boolean allows(Operation operation, String port) {

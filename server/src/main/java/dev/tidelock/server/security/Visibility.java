@@ -107,7 +107,7 @@ public record Visibility(Grants grants) {
             case "no-put", "no-take" -> cause.text();
             case "port-full" -> port + " turns new clients away";
             case "earlier-seq" ->
-                cause.client() != null && grants.owns(cause.client())
+                cause.client() != null && grants.lists(cause.client())
                         ? cause.text()
                         : "a request at " + port + " waits for an earlier seq, which has not arrived";
             default -> null;

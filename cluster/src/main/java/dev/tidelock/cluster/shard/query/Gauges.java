@@ -298,7 +298,7 @@ public final class Gauges {
                     var named = Map.of("connector", connector, "buffer", end.name(), "client", each.client());
                     all.add(gauge(
                             "subscriber_lag",
-                            "Items that one of a log's slowest subscribers has yet to pass",
+                            "Items that one of a log's slowest subscribers has yet to pass or acknowledge",
                             named,
                             each.lag()));
                     all.add(gauge(
