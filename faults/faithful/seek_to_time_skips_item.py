@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A seek to a time, and `history --since`, find an item that was put after that time, however fine the time is.
 
-`at` has whole milliseconds. The time that is asked for lies 900 microseconds into the item's own, as a clock that was read
-just before its put may. With --control it is the whole millisecond."""
+`at` has whole milliseconds. The time that is asked for lies 900 microseconds into the item's own, as a clock that was
+read just before its put may. With --control it is the whole millisecond."""
 
 from harness.cluster import Cluster, Verdict, options, run
 
