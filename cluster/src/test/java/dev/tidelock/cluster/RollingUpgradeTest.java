@@ -71,7 +71,7 @@ class RollingUpgradeTest {
 
             cluster.admin().upgrade(FINISH);
             assertThat(backups.capture(new Backup()).formats()).isEqualTo(later);
-            assertThat(later).isEqualTo(new Backup.Formats(Release.VERSION, 4, 7));
+            assertThat(later).isEqualTo(new Backup.Formats(Release.VERSION, 4, 8));
         }
     }
 

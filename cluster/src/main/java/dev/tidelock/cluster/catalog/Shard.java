@@ -82,6 +82,11 @@ public record Shard(
         return moving() ? target : copies;
     }
 
+    /** Those of the servers that are not yet among its copies. */
+    public List<String> arriving(List<String> servers) {
+        return servers.stream().filter(server -> !copies.contains(server)).toList();
+    }
+
     /** The servers that must run a copy. */
     public List<String> holders() {
         return Stream.concat(copies.stream(), joiners.stream()).toList();

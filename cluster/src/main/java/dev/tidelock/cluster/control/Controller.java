@@ -283,7 +283,7 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 COPIES,
                 request -> request.copies() == null ? null : Subject.COPIES,
-                (term, request, _) -> new CopyCounts(term.writer()).answer(request));
+                (term, request, _) -> new CopyCounts(term.writer(), term.roster()).answer(request));
         serveChange(
                 UPGRADE,
                 request -> request.finish() ? Subject.UPGRADE : null,

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.place.LiveServers;
 import dev.tidelock.cluster.control.term.Pace;
 import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.cluster.rpc.Calls;
@@ -194,7 +195,9 @@ public final class ViewKeeper {
                 copies.fit(),
                 copies.held(),
                 copies.led(),
-                Release.VERSION);
+                Release.VERSION,
+                new LiveServers.Room(copies.space().roomBytes(), copies.space().roomToFetch()),
+                copies.chunkBytes());
     }
 
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */

@@ -16,11 +16,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Chooses servers for copies: on different machines, then evenly over the sites, then outside the reserve, then
- * where there are fewest. It counts its own choices, so one placer serves one edit of the catalog.
+ * Chooses servers for copies: on different machines, then evenly over the sites, then where the disk has room to spare,
+ * then outside the reserve, then where there are fewest. It counts its own choices, so one placer serves one edit of the catalog.
  */
 public final class CopyPlacer {
     /** A copy moves for balance only across this gap, which a first placement does not leave. */
@@ -30,6 +31,10 @@ public final class CopyPlacer {
     private final LiveServers liveServers;
     private final List<Server> active;
     private final Map<String, Integer> held = new HashMap<>();
+
+    /** By server, the chunks of the copies that are on their way to it. */
+    private final Map<String, Long> comingBytes = new HashMap<>();
+
     private final ShardAssignment shardAssignment;
     private final int fewestHeld;
     private final long machines;
@@ -43,6 +48,7 @@ public final class CopyPlacer {
                 .map(Enrolment::server)
                 .toList();
         catalog.dataShards().forEach(shard -> count(shard.intended(), 1));
+        catalog.dataShards().forEach(shard -> expect(shard, shard.intended(), 1));
         shardAssignment = new ShardAssignment(catalog);
         fewestHeld = active.stream()
                 .map(Server::id)
@@ -73,7 +79,65 @@ public final class CopyPlacer {
         if (shard.id() != Shard.CATALOG) {
             count(shard.intended(), -1);
             count(target, 1);
+            expect(shard, shard.intended(), -1);
+            expect(shard, target, 1);
         }
+    }
+
+    private void expect(Shard shard, List<String> target, int sign) {
+        shard.arriving(target)
+                .forEach(server -> comingBytes.merge(server, sign * liveServers.chunkBytes(shard), Long::sum));
+    }
+
+    /** Where a shard whose move cannot end, or would leave it with a dead copy for nothing, should go instead. */
+    Optional<List<String>> redirected(Shard shard) {
+        List<String> target = shard.target();
+        if (shard.arriving(target).stream().anyMatch(server -> !isActive(server) || isFull(server, shard))) {
+            return Optional.of(withoutTheDead(shard).orElse(shard.copies()));
+        }
+        // Only these two wait for a copy that stays: one to fewer copies, and one that was turned back to a server that
+        // Raft has dropped.
+        if (!shard.arriving(target).isEmpty() || dead(target).isEmpty()) {
+            return Optional.empty();
+        }
+        return withoutTheDead(shard)
+                .filter(next -> dead(next).size() < dead(target).size());
+    }
+
+    /** Raft may have dropped any dead copy in the move so far, and cannot take it back. So all go that can. */
+    private Optional<List<String>> withoutTheDead(Shard shard) {
+        return next(shard).map(first -> {
+            List<String> copies = first;
+            for (String server : dead(first)) {
+                copies = without(shard, copies, server, Set.of(server)).orElse(copies);
+            }
+            return ordered(shard, copies);
+        });
+    }
+
+    private List<String> dead(List<String> servers) {
+        return servers.stream()
+                .filter(server -> !isActive(server) && !liveServers.present(server))
+                .toList();
+    }
+
+    private boolean isFull(String server, Shard shard) {
+        return liveServers.chunkBytes(shard) > 0 && liveServers.roomOn(server).utmost() <= 0;
+    }
+
+    /** A copy that has begun to arrive may already have most of its chunks. */
+    private boolean hasRoom(String server, Shard shard, ToLongFunction<LiveServers.Room> kind) {
+        long bytes = liveServers.chunkBytes(shard);
+        if (bytes == 0 || shard.copies().contains(server)) {
+            return true;
+        }
+        return shard.target().contains(server)
+                ? !isFull(server, shard)
+                : bytes + comingBytes.getOrDefault(server, 0L) <= kind.applyAsLong(liveServers.roomOn(server));
+    }
+
+    private boolean hasRoomToSpare(String server, Shard shard) {
+        return hasRoom(server, shard, LiveServers.Room::spare);
     }
 
     /** The copies that the shard should have next, one change away from those it has; empty if they are right. */
@@ -95,7 +159,8 @@ public final class CopyPlacer {
         } else {
             next = Optional.of(filled(shard, copies))
                     .filter(grown -> grown.size() > copies.size())
-                    .or(() -> improved(shard));
+                    .or(() -> improved(shard)
+                            .filter(servers -> servers.stream().allMatch(server -> hasRoomToSpare(server, shard))));
         }
         return next.map(servers -> ordered(shard, servers));
     }
@@ -109,7 +174,7 @@ public final class CopyPlacer {
 
     /** The shard's copies with {@code leaving} replaced; empty if that would put two on one machine, or cannot be. */
     Optional<List<String>> without(Shard shard, String leaving) {
-        return without(shard, leaving, Set.of(leaving));
+        return without(shard, shard.copies(), leaving, Set.of(leaving));
     }
 
     /** Whether the shard's copies on all those servers have places to go to, none of which is among them. */
@@ -117,14 +182,13 @@ public final class CopyPlacer {
         Optional<List<String>> copies = Optional.of(shard.intended());
         for (String server : shard.intended()) {
             if (leaving.contains(server)) {
-                copies = copies.flatMap(now -> without(shard.restingOn(now), server, leaving));
+                copies = copies.flatMap(now -> without(shard.restingOn(now), now, server, leaving));
             }
         }
         return copies.isPresent();
     }
 
-    private Optional<List<String>> without(Shard shard, String leaving, Set<String> barred) {
-        List<String> copies = shard.copies();
+    private Optional<List<String>> without(Shard shard, List<String> copies, String leaving, Set<String> barred) {
         int index = copies.indexOf(leaving);
         return best(shard, others(copies, index), server -> !barred.contains(server.id()))
                 .map(server -> replaced(copies, index, server.id()))
@@ -231,6 +295,7 @@ public final class CopyPlacer {
                 .min(Comparator.<Server>comparingInt(server -> shared(kept, server, Server::machine))
                         .thenComparingInt(server -> shared(kept, server, Server::site))
                         .thenComparing(server -> !siteCovered && !server.site().equals(shard.site()))
+                        .thenComparing(server -> !hasRoomToSpare(server.id(), shard))
                         .thenComparing(server -> !server.id().equals(shard.home()))
                         .thenComparing(server -> shard.id() != Shard.CATALOG && shardAssignment.inReserve(server.id()))
                         .thenComparingInt(server -> held(server.id()))
@@ -242,7 +307,9 @@ public final class CopyPlacer {
     }
 
     private boolean fits(Server server, Shard shard) {
-        return (!shard.siteDurable() || server.site().equals(shard.site())) && liveServers.canTake(server.id(), shard);
+        return (!shard.siteDurable() || server.site().equals(shard.site()))
+                && liveServers.canTake(server.id(), shard)
+                && hasRoom(server.id(), shard, LiveServers.Room::utmost);
     }
 
     /**

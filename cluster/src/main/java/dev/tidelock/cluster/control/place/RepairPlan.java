@@ -58,7 +58,7 @@ public final class RepairPlan {
     public static void move(Edit edit, LiveServers liveServers) {
         Catalog catalog = edit.base();
         List<String> arrivals = new ArrayList<>();
-        catalog.shards().stream().forEach(shard -> arrivals.addAll(arriving(shard, shard.intended())));
+        catalog.shards().stream().forEach(shard -> arrivals.addAll(shard.arriving(shard.intended())));
         CopyPlacer placer = new CopyPlacer(catalog, liveServers);
         Set<Integer> used = catalog.deployments().usedShards();
         List<Shard> urgentFirst = catalog.shards().stream()
@@ -69,25 +69,19 @@ public final class RepairPlan {
                 .toList();
         for (Shard shard : urgentFirst) {
             Optional<List<String>> target = Optional.empty();
-            if (shard.moving() && !arriving(shard, shard.target()).stream().allMatch(placer::isActive)) {
-                target = placer.next(shard).or(() -> Optional.of(shard.copies()));
-            } else if (!shard.moving() && arrivals.size() < MOVES && liveServers.wasLed(shard)) {
+            if (shard.moving()) {
+                target = placer.redirected(shard);
+            } else if (arrivals.size() < MOVES && liveServers.wasLed(shard)) {
                 // Before a group has formed, a move would start its copies with different members, and it never could.
                 target = placer.next(shard)
-                        .filter(next -> arriving(shard, next).stream()
+                        .filter(next -> shard.arriving(next).stream()
                                 .allMatch(server -> Collections.frequency(arrivals, server) < ARRIVALS_PER_SERVER));
             }
             target.ifPresent(next -> {
                 placer.moved(shard, next);
-                arrivals.addAll(arriving(shard, next));
+                arrivals.addAll(shard.arriving(next));
                 edit.put(shard.movingTo(next));
             });
         }
-    }
-
-    private static List<String> arriving(Shard shard, List<String> target) {
-        return target.stream()
-                .filter(server -> !shard.copies().contains(server))
-                .toList();
     }
 }

@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Converts a cluster between three copies and five. It only records the number, and {@link Repairs} adds or drops the copies. */
-public record CopyCounts(CatalogWriter writer) {
+public record CopyCounts(CatalogWriter writer, LiveServers liveServers) {
     private static final Logger LOG = LoggerFactory.getLogger(CopyCounts.class);
 
     public CopyCount.Reply answer(CopyCount request) {
@@ -28,6 +28,7 @@ public record CopyCounts(CatalogWriter writer) {
             if (wanted != null && wanted != edit.base().copyCount()) {
                 if (wanted == Shard.MOST_COPIES) {
                     requireRoom(edit.base());
+                    requireDisks(edit.base());
                 }
                 LOG.info("Converting to {} copies", wanted);
                 edit.setCopyCount(wanted);
@@ -55,7 +56,7 @@ public record CopyCounts(CatalogWriter writer) {
                     ClusterException.Kind.REFUSED, obstacle + " (only active servers count); nothing changed");
         });
         Footprint before = new Footprint(catalog);
-        Footprint after = new Footprint(converted(catalog));
+        Footprint after = new Footprint(converted(catalog, LiveServers.EVERYONE));
         for (Server server : active) {
             if (after.on(server.id()) > before.on(server.id())) {
                 Footprint.requireRoom(
@@ -66,10 +67,23 @@ public record CopyCounts(CatalogWriter writer) {
         }
     }
 
-    private static Catalog converted(Catalog catalog) {
+    private void requireDisks(Catalog catalog) {
+        Catalog unhindered = converted(catalog, LiveServers.EVERYONE);
+        for (Shard shard : converted(catalog, liveServers.disksOnly()).dataShards()) {
+            if (shard.copies().size() < unhindered.copies(shard.id()).size()) {
+                throw new ClusterException(
+                        ClusterException.Kind.REFUSED,
+                        "too few disks have room for another copy of the %d MiB that %s holds; nothing changed"
+                                .formatted(
+                                        Math.ceilDiv(liveServers.chunkBytes(shard), 1 << 20), Shard.label(shard.id())));
+            }
+        }
+    }
+
+    private static Catalog converted(Catalog catalog, LiveServers servers) {
         var trial = new Edit(catalog);
         trial.setCopyCount(Shard.MOST_COPIES);
-        var placer = new CopyPlacer(catalog.merge(trial.entry().delta()), LiveServers.EVERYONE);
+        var placer = new CopyPlacer(catalog.merge(trial.entry().delta()), servers);
         catalog.dataShards().forEach(shard -> trial.put(placer.completed(shard)));
         return catalog.merge(trial.entry().delta());
     }

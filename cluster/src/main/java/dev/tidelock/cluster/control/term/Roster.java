@@ -16,8 +16,10 @@ import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,8 @@ public final class Roster implements LiveServers {
      * @param stored the shards of which it has files
      * @param led the shards that it leads
      * @param release the version of Tidelock that it runs
+     * @param room null from a release before 0.7.0, as is the next
+     * @param chunkBytes by shard that it leads and that has chunks, roughly their bytes
      */
     public record Beat(
             Server server,
@@ -44,17 +48,20 @@ public final class Roster implements LiveServers {
             boolean fit,
             Set<Integer> stored,
             Set<Integer> led,
-            String release) {}
+            String release,
+            @Nullable Room room,
+            @Nullable Map<Integer, Long> chunkBytes) {}
 
     public static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
 
-    private record Heard(long atNanos, long fitAtNanos, Set<Integer> stored, Pace pace) {}
+    private record Heard(long atNanos, long fitAtNanos, Set<Integer> stored, Pace pace, Room room) {}
 
     private final MemberConfig config;
     private final CatalogWriter writer;
     private final CatalogView view;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private final Set<Integer> everLed = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Long> chunkBytes = new ConcurrentHashMap<>();
     private final Map<String, Long> missedSinceNanos;
     // A new leader has heard nobody, so silence counts from its election, unless the last leader missed the server too.
     private final long beganNanos = Time.nanos();
@@ -83,6 +90,8 @@ public final class Roster implements LiveServers {
             writer.update(edit -> enrol(edit, beat));
         }
         note(beat);
+        Map<Integer, Long> told = Objects.requireNonNullElse(beat.chunkBytes(), Map.of());
+        beat.led().forEach(shard -> chunkBytes.put(shard, told.getOrDefault(shard, 0L)));
         everLed.addAll(beat.led());
         if (beat.admitted()) {
             Pace pace = pace(beat.server().id());
@@ -140,7 +149,11 @@ public final class Roster implements LiveServers {
         heard.put(
                 server,
                 new Heard(
-                        now, beat.fit() ? now : fitAtNanos(server), beat.stored(), Pace.of(beat, writer.committed())));
+                        now,
+                        beat.fit() ? now : fitAtNanos(server),
+                        beat.stored(),
+                        Pace.of(beat, writer.committed()),
+                        Objects.requireNonNullElse(beat.room(), Room.UNKNOWN)));
     }
 
     private Pace pace(String server) {
@@ -221,6 +234,17 @@ public final class Roster implements LiveServers {
     public boolean usable(String server) {
         Heard last = heard.get(server);
         return present(server) && (last == null || last.fitAtNanos() == last.atNanos());
+    }
+
+    @Override
+    public Room roomOn(String server) {
+        Heard last = heard.get(server);
+        return last == null ? Room.UNKNOWN : last.room();
+    }
+
+    @Override
+    public long chunkBytes(Shard shard) {
+        return chunkBytes.getOrDefault(shard.id(), 0L);
     }
 
     @Override

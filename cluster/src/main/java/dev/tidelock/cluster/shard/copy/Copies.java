@@ -17,6 +17,7 @@ import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.cluster.shard.loss.Losses;
 import dev.tidelock.cluster.shard.loss.Recoveries;
 import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.Door;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
@@ -27,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -184,6 +186,17 @@ public final class Copies implements ChunkHolders {
 
     public Set<Integer> led() {
         return running.keySet().stream().filter(shard -> host(shard) != null).collect(Collectors.toSet());
+    }
+
+    /** By shard that is led here and has chunks, roughly their bytes. */
+    public Map<Integer, Long> chunkBytes() {
+        Map<Integer, Long> bytes = new HashMap<>();
+        for (Copy copy : all()) {
+            if (copy.host() != null && copy.machine() instanceof ShardMachine machine && machine.chunkBytes() > 0) {
+                bytes.put(copy.shard(), machine.chunkBytes());
+            }
+        }
+        return bytes;
     }
 
     /** The bytes that this server has logged as a leader. */

@@ -78,7 +78,7 @@ public final class DiskSpace implements AutoCloseable {
     }
 
     /** What backlogs may still take. */
-    long roomBytes() {
+    public long roomBytes() {
         return Math.max(0, freeBytes - reserveBytes());
     }
 
@@ -92,7 +92,12 @@ public final class DiskSpace implements AutoCloseable {
 
     /** Chunks that exist already may use more of the reserve, so that a copy can hold what one on an equal disk does. */
     public boolean hasRoomToFetch() {
-        return freeBytes > reserveBytes() / 3;
+        return roomToFetch() > 0;
+    }
+
+    /** See {@link #hasRoomToFetch}. */
+    public long roomToFetch() {
+        return freeBytes - reserveBytes() / 3;
     }
 
     private long dataCopies() {

@@ -114,6 +114,8 @@ public final class ShardMachine implements StateMachine {
     private @Nullable Holdings holdings;
     private @Nullable Set<Chunk> listedChunks;
 
+    private volatile long chunkBytes;
+
     private Load load = new Load();
     private PooledPartMemory partMemory = new PooledPartMemory();
     private volatile boolean used;
@@ -185,7 +187,13 @@ public final class ShardMachine implements StateMachine {
             }
             listed = listedChunks;
         }
+        chunkBytes = listed.stream().mapToLong(Chunk::itemBytes).sum();
         return hashes(listed);
+    }
+
+    /** Roughly what a new copy must fetch, as of the last call of {@link #chunks}. It does not wait. */
+    public long chunkBytes() {
+        return chunkBytes;
     }
 
     /** See {@link ShardState#holdersOf}. */

@@ -12,8 +12,10 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.catalog.State;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -332,6 +334,75 @@ class RepairPlanTest {
         edit(edit -> edit.put(new CopyPlacer(catalog, LiveServers.EVERYONE).create(99, home, true)));
         settle();
         assertThat(catalog.copies(99)).hasSize(3);
+    }
+
+    @Test
+    void aMoveToFewerCopiesDropsOneThatDiesMeanwhile() {
+        enrol(5, 5, 3);
+        Shard first = catalog.dataShards().getFirst();
+        Shard five = first.restingOn(List.of("s0", "s1", "s2", "s3", "s4"));
+        edit(edit -> edit.put(five.movingTo(List.of("s0", "s1", "s2"))));
+        setState(Enrolment.State.AWAY, "s2");
+
+        edit(edit -> RepairPlan.move(edit, allBut("s2")));
+
+        assertThat(targetOf(first)).hasSize(3).doesNotContain("s2");
+    }
+
+    @Test
+    void aReplacementThatWasTurnedBackGoesOnWhenItsSpareReturns() {
+        enrol(4, 4, 1);
+        Shard first = catalog.dataShards().getFirst();
+        edit(edit -> edit.put(first.restingOn(List.of("s0", "s1", "s2")).movingTo(List.of("s0", "s1", "s3"))));
+        setState(Enrolment.State.AWAY, "s2", "s3");
+        edit(edit -> RepairPlan.move(edit, allBut("s2", "s3")));
+        assertThat(targetOf(first)).contains("s2");
+
+        setState(Enrolment.State.ACTIVE, "s3");
+        edit(edit -> RepairPlan.move(edit, allBut("s2")));
+
+        assertThat(targetOf(first)).containsExactlyInAnyOrder("s0", "s1", "s3");
+    }
+
+    @Test
+    void aCopyGoesToADiskWithRoomAndLeavesOneThatFillsUp() {
+        enrol(6, 6, 1);
+        Shard first = catalog.dataShards().getFirst();
+        edit(edit -> edit.put(first.restingOn(List.of("s0", "s1", "s2"))));
+        setState(Enrolment.State.AWAY, "s2");
+        Map<String, LiveServers.Room> rooms =
+                new HashMap<>(Map.of("s3", new LiveServers.Room(0, 99), "s4", new LiveServers.Room(99, 200)));
+        LiveServers servers = new Everyone() {
+            @Override
+            public Room roomOn(String server) {
+                return rooms.getOrDefault(server, Room.UNKNOWN);
+            }
+
+            @Override
+            public long chunkBytes(Shard shard) {
+                return shard.id() == first.id() ? 100 : 0;
+            }
+        };
+
+        edit(edit -> RepairPlan.move(edit, servers));
+        assertThat(targetOf(first)).containsExactlyInAnyOrder("s0", "s1", "s5");
+
+        rooms.put("s5", new LiveServers.Room(0, 0));
+        edit(edit -> RepairPlan.move(edit, servers));
+        assertThat(targetOf(first)).containsExactlyInAnyOrder("s0", "s1", "s4");
+    }
+
+    private List<String> targetOf(Shard shard) {
+        return Objects.requireNonNull(catalog.shards().get(shard.id())).target();
+    }
+
+    private static LiveServers allBut(String... dead) {
+        return new Everyone() {
+            @Override
+            public boolean present(String server) {
+                return !List.of(dead).contains(server);
+            }
+        };
     }
 
     private long mostAtASite(Shard shard) {

@@ -16,7 +16,17 @@ class PaceTest {
 
     private Pace pace(Set<Integer> stored) {
         return Pace.of(
-                new Roster.Beat(crowd.requireServer("s1").server(), 1, false, true, true, stored, Set.of(), "0.2.0"),
+                new Roster.Beat(
+                        crowd.requireServer("s1").server(),
+                        1,
+                        false,
+                        true,
+                        true,
+                        stored,
+                        Set.of(),
+                        "0.2.0",
+                        null,
+                        null),
                 crowd);
     }
 
