@@ -321,6 +321,11 @@ public final class BufferEnd extends OwnEnd {
                 || (mayLack() && Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket)));
     }
 
+    @Override
+    public boolean isLackInDoubt() {
+        return !hasSupply() && !definition.isRack() && isAffectedFromAfar();
+    }
+
     /** See {@link FarUses}. */
     boolean mayHaveBeenUsedBy(long ticket) {
         if (!isUsedFromAfar()) {

@@ -358,6 +358,11 @@ public abstract class LiveEnd {
         return awaitsItems() && !hasSupply();
     }
 
+    /** Whether it has no item or place, but may have got one by a step that another shard has already answered. */
+    public boolean isLackInDoubt() {
+        return false;
+    }
+
     /** Whether its home can be asked if it {@link #mayHaveUnseen}. */
     public boolean answersQuestions() {
         return false;

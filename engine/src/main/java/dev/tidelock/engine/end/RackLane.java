@@ -76,6 +76,10 @@ public final class RackLane extends Lane {
         suspect = held;
     }
 
+    public boolean isOldest(Rack.Held held) {
+        return held.equals(requireNonNull(keeper).oldest());
+    }
+
     /** What an operator can set aside: the item that blocks a step, or else the oldest. */
     public Rack.@Nullable Held front() {
         return suspect == null ? requireNonNull(keeper).oldest() : suspect;

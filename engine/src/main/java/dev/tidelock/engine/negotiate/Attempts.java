@@ -1,10 +1,12 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.RackLane;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -169,6 +171,9 @@ final class Attempts {
     /** Returns whether the step is to fire now. If not, the search will not find it again until there is news. */
     boolean admit(Step step) {
         view.scope.learnFrom(step);
+        if (view.hasRacks && awaitsDoubt(step)) {
+            return false;
+        }
         boolean held = true;
         for (int index = 0; index < step.size(); index++) {
             held &= view.holds(view.end(step.involved(index)));
@@ -226,6 +231,26 @@ final class Attempts {
         hasFiredOwn |= lastWasOwn;
         hasFired = true;
         return true;
+    }
+
+    /** A rack passes over an item only if it cannot flow, which no buffer in doubt shows. The rack is then out of the search until there is news. */
+    private boolean awaitsDoubt(Step step) {
+        List<LiveEnd> inDoubt =
+                view.bufferEnds.stream().filter(LiveEnd::isLackInDoubt).toList();
+        if (inDoubt.isEmpty()) {
+            return false;
+        }
+        int[] passing = uses(step)
+                .filter(end -> view.end(end).rackLane() instanceof RackLane rack
+                        && step.pick(end) instanceof Rack.Held pick
+                        && !rack.isOldest(pick))
+                .toArray();
+        if (passing.length > 0) {
+            IntStream.of(passing).forEach(withheld::set);
+            ask(step);
+            inDoubt.forEach(end -> note(end.viewIndex));
+        }
+        return passing.length > 0;
     }
 
     /** Notes what the step is to ask for. Returns false if it is outranked, and those ends are then out of the search. */

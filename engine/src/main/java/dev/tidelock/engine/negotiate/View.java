@@ -32,6 +32,7 @@ final class View implements Ends {
     final Sleepers sleepers;
 
     final List<LiveEnd> bufferEnds;
+    final boolean hasRacks;
 
     private final Negotiation negotiation;
     private final Chain self;
@@ -57,6 +58,7 @@ final class View implements Ends {
         this.bufferEnds = Arrays.stream(ends)
                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
                 .toList();
+        this.hasRacks = bufferEnds.stream().anyMatch(end -> end.rackLane() != null);
         this.sleepers = new Sleepers(this, region, pieces);
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);

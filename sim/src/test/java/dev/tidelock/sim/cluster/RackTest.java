@@ -82,6 +82,36 @@ final class RackTest {
     }
 
     @Test
+    void aBagPassesNoItemOverForABufferThatAFarTakeHasEmptied() {
+        Lockstep cluster = new Lockstep("""
+                (request, truck, far, near, direct) {
+                  bag<9>(request, ask) pool<"value", "true", 9>(truck, never, ask, got)
+                  filter<"value > 0">(ask, x) fifo1(x, held) sync(held, far) sync(direct, far)
+                  filter<"value == 0">(ask, y) fifo<9>(y, near)
+                }""", "request=0 truck=0 near=0 x=0 held=0 far=1 direct=1");
+        cluster.spread(40);
+        Service trucks = cluster.open("truck");
+        Service far = cluster.open("far");
+        Service near = cluster.open("near");
+        cluster.open("request").putAll(List.of(item(1), item(2), item(0)));
+        trucks.put(item(7));
+        near.takeAll(1);
+        cluster.run(300);
+
+        far.takeAll(1);
+        cluster.runUntil(1000, () -> !far.taken.isEmpty());
+        trucks.put(item(8));
+        far.takeAll(1);
+        cluster.run(500);
+        assertThat(far.taken).containsExactly(item(1), item(2));
+        assertThat(near.taken).isEmpty();
+
+        trucks.put(item(9));
+        cluster.run(500);
+        assertThat(near.taken).containsExactly(item(0));
+    }
+
+    @Test
     void anIdThatIsHeldIsRefusedUntilItsItemHasLeft() {
         Lockstep cluster = new Lockstep(POOL.formatted("true"), "");
         Service add = cluster.open("add");

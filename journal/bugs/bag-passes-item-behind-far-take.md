@@ -1,0 +1,8 @@
+# A bag passes over its oldest item while a far take is in doubt
+
+A model that checked a record of 0.6.0 found it. The bag fed a full buffer on its own shard, whose reader's region was decided far away. A take was answered there, and then a resource came. The younger request got it, in 19 of 20 rounds.
+
+The buffer looked full until the decision arrived. Only `lossy` and priorities asked whether that was certain. Keeping such buffers [whole](bag-passes-item-on-stale-credit.md) leads straight into this.
+
+A step that gives any but a rack's oldest item now waits while one of its region's buffers lacks a place or an item only in doubt. That costs the decision's way, or an outage of the deciding shard, even if the older item could not have used that buffer.
+`RackTest` and `bag_passes_item_behind_far_take` show it.
