@@ -51,6 +51,8 @@ def case() -> Verdict:
         if not until(is_mended, 60):
             return False, "they were not placed anew"
         require(until(lambda: c.cli("status", "--check").code == 0, 60), "the cluster did not become healthy")
+        for server in range(len(SITES)):
+            c.call("status", {}, server)  # This ends a connection to the earlier process.
         gate, cancel, cancelled, work = (
             Client(c, f"yards/{port}", "late", c.leader("yards", port))
             for port in ("gate[4]", "cancel", "cancelled", "work")

@@ -2,7 +2,10 @@ package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.catalog.Shard;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +44,14 @@ final class RecoverCommand implements Callable<Integer> {
     @Mixin
     Consent consent;
 
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = {"The authority's folder, whose record of revoked tokens is applied.", RevocationRecord.WHERE
+            })
+    @Nullable
+    Path credentials;
+
     @Mixin
     ClusterOption cluster;
 
@@ -52,6 +63,9 @@ final class RecoverCommand implements Callable<Integer> {
         if (all != (shard == null) || all != (server == null)) {
             throw Failure.badInput("give either --all, or both --shard and --from");
         }
+        // Only the catalog keeps revocations.
+        boolean mayLoseRevocations = shard == null || shard == Shard.CATALOG;
+        Set<String> revoked = mayLoseRevocations ? RevocationRecord.read(credentials, cluster) : Set.of();
         String risk = consent.acceptRisk(
                 () -> cluster.call("recover", new Membership.Recover(shard, server, all, false, null)),
                 all ? "Restart these shards?" : "Restart shard %d on %s?".formatted(shard, server));
@@ -60,6 +74,7 @@ final class RecoverCommand implements Callable<Integer> {
                     "recover", new Membership.Recover(shard, server, all, true, risk), Membership.Recovered.class);
             output.report(reply, () -> reply.message().lines().forEach(Output::line));
         }
+        RevocationRecord.apply(revoked, cluster);
         return 0;
     }
 }

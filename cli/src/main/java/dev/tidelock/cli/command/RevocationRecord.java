@@ -46,8 +46,9 @@ record RevocationRecord(Path file) {
         }
         Optional<RevocationRecord> record = find(given, cluster).filter(found -> Files.exists(found.file));
         if (record.isEmpty()) {
-            Output.note("note: found no record of revoked tokens. Any that were revoked after that state was saved work"
-                    + " again until you revoke them again.");
+            Output.note(
+                    "note: found no record of revoked tokens. Any that were revoked after the state that the cluster goes on from work"
+                            + " again until you revoke them again.");
         }
         return record.map(RevocationRecord::ids).orElse(Set.of());
     }

@@ -30,7 +30,7 @@ final class RevokeCommand implements Callable<Integer> {
             names = "--dir",
             paramLabel = "DIR",
             description = {
-                "The authority's folder, which keeps a record for `restore` and `adopt`.",
+                "The authority's folder, which keeps a record for `restore`, `adopt` and `recover`.",
                 RevocationRecord.WHERE
             })
     @Nullable
@@ -67,7 +67,7 @@ final class RevokeCommand implements Callable<Integer> {
             record.get().add(request.jti());
         } else {
             Output.note(
-                    "note: this is not recorded for `restore` and `adopt`, since the authority's folder is not here."
+                    "note: this is not recorded for `restore`, `adopt` and `recover`, since the authority's folder is not here."
                             + " Repeat it with --dir.");
         }
     }

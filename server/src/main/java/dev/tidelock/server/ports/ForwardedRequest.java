@@ -264,14 +264,31 @@ final class ForwardedRequest {
                                     leaderRequest.batch().firstValue()));
             return;
         }
-        switch (error.failure()) {
-            case UNAVAILABLE -> retry(error.getMessage());
-            case SUPERSEDED -> result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
-            // These say that nothing was done, which an earlier try may have made untrue.
-            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN, GONE, STALE, REPARTITIONED ->
-                result.completeExceptionally(mayHaveHappened ? Failure.UNAVAILABLE.because(error.getMessage()) : error);
-            default -> result.completeExceptionally(error);
+        if (error.failure() == Failure.UNAVAILABLE) {
+            retry(error.getMessage());
+        } else {
+            result.completeExceptionally(
+                    isTold(error.failure(), mayHaveHappened) ? error : Failure.UNAVAILABLE.because(error.getMessage()));
         }
+    }
+
+    /** Whether the client hears that failure, or else that the outcome is unknown. */
+    static boolean isTold(Failure failure, boolean mayHaveHappened) {
+        return switch (failure) {
+            // An earlier try would have met these too, or they do not deny it.
+            case BAD_REQUEST, WRONG_METHOD, TOO_LARGE, CONFLICT, WRONG_PARTITION, FORGOTTEN, INTERNAL -> true;
+            // These say that nothing was done, which an earlier try may have made untrue.
+            case UNAUTHENTICATED,
+                    FORBIDDEN,
+                    NOT_FOUND,
+                    WRONG_DIRECTION,
+                    REFUSED,
+                    TOO_MANY,
+                    GONE,
+                    STALE,
+                    REPARTITIONED -> !mayHaveHappened;
+            case SUPERSEDED, UNAVAILABLE -> false;
+        };
     }
 
     private void retry(String cause) {
