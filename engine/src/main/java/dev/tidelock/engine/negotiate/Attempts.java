@@ -240,17 +240,19 @@ final class Attempts {
         if (inDoubt.isEmpty()) {
             return false;
         }
-        int[] passing = uses(step)
-                .filter(end -> view.end(end).rackLane() instanceof RackLane rack
-                        && step.pick(end) instanceof Rack.Held pick
-                        && !rack.isOldest(pick))
-                .toArray();
+        int[] passing = uses(step).filter(end -> passesItemOver(step, end)).toArray();
         if (passing.length > 0) {
             IntStream.of(passing).forEach(withheld::set);
             ask(step);
             inDoubt.forEach(end -> note(end.viewIndex));
         }
         return passing.length > 0;
+    }
+
+    private boolean passesItemOver(Step step, int end) {
+        RackLane rack = view.end(end).rackLane();
+        Rack.Held pick = step.pick(end);
+        return rack != null && pick != null && !rack.isOldest(pick);
     }
 
     /** Notes what the step is to ask for. Returns false if it is outranked, and those ends are then out of the search. */
