@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -324,6 +325,32 @@ class ChunksTest {
         filling.done().complete(true);
         hollow.readAllChunks();
         cluster.commit(1);
+    }
+
+    @Test
+    void aCopyThatBecomesHollowDropsTheChunksThatWentWhileItWasAway() throws Exception {
+        cluster.chunksKept = 5;
+        cluster.start("a", "b", "c");
+        cluster.commit(3);
+        cluster.assertAllAgree();
+        String leader = cluster.leader().id();
+        String late = cluster.others(leader).getFirst();
+        Ledger ledger = cluster.server(late).ledger();
+        Set<HashCode> old = ledger.chunks();
+        ledger.files().sync();
+        assertThat(ledger.files().missing(old)).isEmpty();
+        cluster.mute(leader, late);
+        for (int record = 0; record < 60; record++) {
+            cluster.commit(1, 64 << 10);
+        }
+        eventually(() -> assertThat(cluster.status(leader).logBytes()).isLessThan(SNAPSHOT_AFTER_BYTES / 3));
+        cluster.kill(cluster.others(leader).getLast());
+        eventually(() -> assertThat(cluster.status(leader).role()).isNotEqualTo(GroupStatus.Role.LEADER));
+
+        cluster.unmute();
+        cluster.commit(1);
+
+        assertThat(ledger.files().missing(old)).hasSize(3);
     }
 
     private FakeDisk disk(String id) {

@@ -183,6 +183,9 @@ final class SnapshotFetch {
             if (!running.over) {
                 LOG.warn(
                         "{} needs this copy, which acknowledges records before it has its chunks", run.setting.groupId);
+                // It takes no snapshot, and so sweeps no more, until it has them. The pin keeps those that the draft
+                // lists.
+                run.storage.chunks().sweep(Set.of(), run.storage.chunks().mark(), false);
                 commit(running, requireNonNull(running.draft), checkpoint);
             }
             run.post(then);
