@@ -21,10 +21,12 @@ The flag is at a port. The `jobs` may be behind transformers, cuts, folds and bu
 | **Ports report both kinds. Silence can be free only if the retry can get to a port where takes confirm** | In a connector without such takes every attempt counts, as in 0.5.0. |
 
 `WorkTrails` follows the ways of `work` through each part, and tells the neighbours at cuts and split buffers. A port that it reaches looks for tickets anywhere in the items that it gives,
-since a worker needs its ticket however the job is reshaped. First attempts in their usual form are skipped by their first bytes, so the usual job sends no message. Other ports pay one test of a list.
+since a worker needs its ticket however the job is reshaped. If the ways have no buffer and no cut, first attempts are skipped by their first bytes. Other ports pay one test of a list.
 A retry's `Standing` is a fifth mark in its row, and an effect names each port to which a confirming take has come. Both go wherever the table goes, and need level 3. A saved take keeps its flag in the log.
 
 ### A retry of which no port has told
+
+This section describes 0.6.0. [Its search guessed, and has been replaced](attempts-on-their-way.md).
 
 It was dropped, or it lies in a buffer, or its report is lost. **The rule: a retry that can get to a confirming port counts only on evidence.** That is its ticket at `result`, or the report
 that only other takes have got it. So no fault, delay or shape can cost it a try.
@@ -78,12 +80,7 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 
 ## What remains
 
-- Until the first confirming take comes to a port, nothing tells its workers from those of 0.5.0, and a retry that waits for them counts. That holds for a port that a change has renamed,
-  and for one whose leader fell before it could report its first such take.
-- A filter cannot bar a retry that is unknown: behind a rule, a cell or a keyed table, where two ways with different items merge, or in another part if it is over 16 KiB. If it drops one, that is given again in each lease.
-- So is one on which an expression of another branch fails, which makes a dead letter each time. Counting each dead letter as a try would be wrong where it is only a copy.
-- A retry that waits for a part's answer keeps its lease while that part is out of reach, also where no take confirms.
-- A reader of copies that does not confirm looks like a worker. A retry that only it has got counts.
+- An attempt that waits for a part's answer keeps its lease while that part is out of reach, also where no take confirms.
 - Beside confirming takes, a plain take's retry is free if a fault loses its report.
 - A frozen worker's takes now get jobs until the keepalive ends its connection, after 20 s. That was half a lease. With 200 takes, one job in 100 missed the old wait of three leases.
 - A retry that a confirming take and a plain one both get, as copies, is free.

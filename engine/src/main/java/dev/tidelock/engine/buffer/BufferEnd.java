@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ public final class BufferEnd extends OwnEnd {
 
     /** If set at a reading end, nothing is read ahead for it, and this hears of each chunk that its items become. */
     public @Nullable BiConsumer<Chunk, List<Value>> ownReader;
+
+    /** If set at a writing end, it hears of each item that a single step brings. */
+    public @Nullable Consumer<Value> watcher;
 
     /** The other end of a whole buffer. */
     @Nullable
@@ -688,6 +692,9 @@ public final class BufferEnd extends OwnEnd {
         weigh();
         super.applied(use, effect, durable);
         needMet();
+        if (watcher != null && use.value() != null) {
+            watcher.accept(use.value());
+        }
         if (coupling != null) {
             reasonsBeforeLastUse = pastBlockers();
             coupling.used(use.stepId(), use.value());

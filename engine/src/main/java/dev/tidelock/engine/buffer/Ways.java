@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The ways that items can take through one part, as a directed graph. */
 public final class Ways {
@@ -29,18 +30,20 @@ public final class Ways {
 
     /** What happens to an item between two places. Ends are numbered as in the part's store. */
     sealed interface Passage {
-        enum Plain implements Passage {
-            AS_IT_IS,
-            REMADE
-        }
+        Passage AS_IT_IS = new Plain(Handling.PASSES);
+
+        record Plain(Handling handling) implements Passage {}
 
         record Through(Primitive channel) implements Passage {}
 
         /** It waits among the items of that end. */
         record Queue(int end) implements Passage {}
 
-        /** It waits inside that keyed buffer, and may leave inside another item. */
-        record Table(String buffer) implements Passage {}
+        /** It waits in that cell. */
+        record Cell(int end) implements Passage {}
+
+        /** It waits inside that keyed buffer. */
+        record Table(String buffer, Handling handling) implements Passage {}
     }
 
     record Hop(Passage passage, Place to) {}
@@ -54,6 +57,13 @@ public final class Ways {
 
         private final List<String> takePorts = new ArrayList<>(0);
         private final List<Crossing> crossings = new ArrayList<>(0);
+
+        /** At a node whose region has dead letters. It leads nowhere, and its crossings go to the region's other fragments. */
+        private @Nullable Place letters;
+
+        public @Nullable Place letters() {
+            return letters;
+        }
 
         public List<String> takePorts() {
             return takePorts;
@@ -87,6 +97,8 @@ public final class Ways {
     private final Map<String, Place> behindEnds = new HashMap<>();
 
     private final Set<Place> failing = new HashSet<>();
+    private final List<Integer> letterEnds = new ArrayList<>(0);
+    private final Map<String, Integer> cellEnds = new HashMap<>(0);
     private final Map<String, Buffer> buffers;
     private int ends;
 
@@ -114,6 +126,16 @@ public final class Ways {
         return requireNonNull(shared.get(name));
     }
 
+    /** Whether it is the way out of a buffer or a cell. */
+    public boolean isExit(Place place) {
+        return exits.contains(place);
+    }
+
+    /** The numbers of the ends that take dead letters. */
+    public List<Integer> letterEnds() {
+        return letterEnds;
+    }
+
     /** Adds the places that an item can get to from there, other than as a dead letter, and returns those that are new. */
     public List<Place> follow(Place from, Set<Place> reached) {
         List<Place> found = new ArrayList<>();
@@ -137,13 +159,17 @@ public final class Ways {
             int index = ends++;
             if (end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE) {
                 failures.leadTo(holder(name).entrance);
+                letterEnds.add(index);
+                addLetters(fragment, nodes);
+            } else if (end.kind() == End.Kind.CELL) {
+                cellEnds.put(name, index);
             } else if (end.kind() == End.Kind.PUSH) {
-                nodes.get(end.node()).leadTo(holder(name).entrance, enter(requireNonNull(buffers.get(name)), index));
+                before(end, nodes).leadTo(holder(name).entrance, enter(requireNonNull(buffers.get(name)), index));
             } else if (end.kind() == End.Kind.POP) {
                 holder(name).exit.leadTo(nodes.get(end.node()), new Passage.Queue(index));
                 behindEnds.put(end.name(), nodes.get(end.node()));
             } else if (end.kind() == End.Kind.TAKE) {
-                nodes.get(end.node()).takePorts.add(end.name());
+                before(end, nodes).takePorts.add(end.name());
             }
         }
         for (Cut cut : fragment.cuts()) {
@@ -152,9 +178,9 @@ public final class Ways {
             shared.put(name, wire);
             if (cut.outgoing()) {
                 wire.crossings.add(new Crossing(name, cut.neighbour()));
-                nodes.get(cut.node()).leadTo(wire, Passage.Plain.AS_IT_IS);
+                nodes.get(cut.node()).leadTo(wire, Passage.AS_IT_IS);
             } else {
-                wire.leadTo(nodes.get(cut.node()), Passage.Plain.AS_IT_IS);
+                wire.leadTo(nodes.get(cut.node()), Passage.AS_IT_IS);
             }
         }
         for (Fragment.Atom atom : fragment.atoms()) {
@@ -168,9 +194,10 @@ public final class Ways {
                 cells.forEach(cell -> cell.exit.leadTo(channel));
                 List<Place> inputs = atom.inputs().stream().map(nodes::get).toList();
                 List<Place> outputs = atom.outputs().stream().map(nodes::get).toList();
-                rules.rules().forEach(rule -> add(rule, inputs, outputs, cells));
+                Handling handling = Handling.of(rules);
+                rules.rules().forEach(rule -> add(rule, handling, inputs, outputs, cells));
             } else if (!takesResults(atom.primitive())) {
-                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node), Passage.Plain.AS_IT_IS));
+                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node), Passage.AS_IT_IS));
             }
             if (mayFail(atom.primitive())) {
                 channel.leadTo(failures);
@@ -178,22 +205,43 @@ public final class Ways {
         }
     }
 
+    /** The place from which a sink gets its items. A {@code lossy} may be part of the end. */
+    private static Place before(End sink, List<Place> nodes) {
+        if (!sink.lossy()) {
+            return nodes.get(sink.node());
+        }
+        Place behindLossy = new Place();
+        nodes.get(sink.node()).leadTo(behindLossy, new Passage.Plain(Handling.LOSES));
+        return behindLossy;
+    }
+
+    /** Any fragment of a region may take the letter that one of its steps makes. */
+    private void addLetters(Fragment fragment, List<Place> nodes) {
+        Place letters = new Place();
+        String name = "letters " + fragment.region();
+        shared.put(name, letters);
+        fragment.cuts().forEach(cut -> letters.crossings.add(new Crossing(name, cut.neighbour())));
+        nodes.forEach(node -> node.letters = letters);
+    }
+
     /** What lies behind a buffer's writing end. A fifo that is not split has one queue, which its reading end stands for. A log's is its table. */
     private static Passage enter(Buffer buffer, int end) {
         boolean hasInlet = buffer.keyed() == null
                 ? buffer.writerShard() != buffer.readerShard()
                 : !(buffer.keyed() instanceof Primitive.Log);
-        return hasInlet ? new Passage.Queue(end) : Passage.Plain.AS_IT_IS;
+        return hasInlet ? new Passage.Queue(end) : Passage.AS_IT_IS;
     }
 
-    private static void add(Rule rule, List<Place> inputs, List<Place> outputs, List<Holder> cells) {
+    private static void add(Rule rule, Handling handling, List<Place> inputs, List<Place> outputs, List<Holder> cells) {
         for (Rule.Assignment output : rule.outputs()) {
             sources(output.term(), rule, inputs, cells)
-                    .forEach(source -> source.leadTo(outputs.get(output.target()), Passage.Plain.REMADE));
+                    .forEach(source -> source.leadTo(
+                            outputs.get(output.target()), new Passage.Plain(handling.giving(output.term()))));
         }
         for (Rule.Assignment update : rule.updates()) {
             sources(update.term(), rule, inputs, cells)
-                    .forEach(source -> source.leadTo(cells.get(update.target()).entrance, Passage.Plain.REMADE));
+                    .forEach(source -> source.leadTo(
+                            cells.get(update.target()).entrance, new Passage.Plain(handling.giving(update.term()))));
         }
     }
 
@@ -224,11 +272,17 @@ public final class Ways {
     Holder holder(String name) {
         return holders.computeIfAbsent(name, _ -> {
             Holder holder = new Holder(new Place(), new Place());
-            Buffer buffer = buffers.get(name);
-            boolean hasTable = buffer != null && buffer.keyed() != null && !(buffer.keyed() instanceof Primitive.Delay);
-            holder.entrance.leadTo(holder.exit, hasTable ? new Passage.Table(name) : Passage.Plain.AS_IT_IS);
+            holder.entrance.leadTo(holder.exit, inside(name));
             exits.add(holder.exit);
             return holder;
         });
+    }
+
+    private Passage inside(String holder) {
+        Buffer buffer = buffers.get(holder);
+        if (buffer == null) {
+            return new Passage.Cell(requireNonNull(cellEnds.get(holder)));
+        }
+        return buffer.keyed() == null ? Passage.AS_IT_IS : new Passage.Table(holder, Handling.of(buffer.keyed()));
     }
 }

@@ -2,10 +2,11 @@ package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
-import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -249,13 +250,13 @@ final class Cancelling implements Kind {
     }
 
     @Override
-    public void noteTake(JobResult.Ticket retry, boolean confirms) {
-        kind.noteTake(retry, confirms);
+    public boolean mayHold(Sought attempt) {
+        return kind.mayHold(attempt);
     }
 
     @Override
-    public void noteConfirmingPort(String port) {
-        kind.noteConfirmingPort(port);
+    public void noteReport(WorkReport report) {
+        kind.noteReport(report);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.ImmutableMap;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
@@ -40,6 +41,12 @@ final class Delay implements Kind {
 
     @Override
     public boolean hasRows() {
+        return false;
+    }
+
+    /** Its items stay in the inlet. */
+    @Override
+    public boolean mayHold(Sought attempt) {
         return false;
     }
 

@@ -8,9 +8,13 @@ import static dev.tidelock.model.Primitive.Jobs.WORK;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.engine.buffer.Sought;
+import dev.tidelock.engine.keyed.Whereabouts.Fate;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.engine.turn.Counter;
@@ -120,9 +124,13 @@ final class Jobs implements Cancellable {
         /** While it is offered or leased. */
         Standing standing = Standing.COUNTED;
 
-        /** While it is leased, has outlasted a lease, and no port has told of it. A new leader begins again. */
+        /** While its attempt is unclaimed, and has outlasted a lease or been told of. A new leader begins again. */
         @Nullable
-        RetrySearch search;
+        AttemptSearch search;
+
+        /** What was found of the attempt before, if that was searched for. */
+        @Nullable
+        Whereabouts earlier;
 
         Job(long id, Line line) {
             this.id = id;
@@ -253,8 +261,41 @@ final class Jobs implements Cancellable {
     }
 
     @Override
-    public void noteConfirmingPort(String port) {
-        newConfirmingPorts.add(port);
+    public void noteReport(WorkReport report) {
+        if (report.getKind() == WorkReport.Kind.CONFIRMING_CLIENT) {
+            newConfirmingPorts.add(report.getPort());
+            return;
+        }
+        Job job = holderOf(new JobResult.Ticket(report.getJob(), report.getSerial()));
+        if (job == null || job.standing == Standing.COUNTED) {
+            return;
+        }
+        boolean isNews;
+        if (report.getKind() == WorkReport.Kind.DEAD_LETTER) {
+            searchFor(job).hear(report);
+            isNews = false;
+        } else if (job.standing == Standing.UNCLAIMED && mayBeOfCopy(report)) {
+            isNews = !searchFor(job).isCopied();
+            searchFor(job).hear(report);
+        } else {
+            boolean isFirst = job.attempts == (job.state == State.OFFERED ? 0 : 1);
+            Standing next = job.standing.after(report.getKind() == WorkReport.Kind.CONFIRMING_TAKE, isFirst);
+            isNews = next != job.standing;
+            job.standing = next;
+        }
+        if (isNews && job.state == State.LEASED) {
+            reported.add(job);
+        }
+    }
+
+    /** Whether the take was at another port than those at which takes confirm, to which the attempt may still be on its way. */
+    private boolean mayBeOfCopy(WorkReport take) {
+        Set<String> confirming = Sets.union(table.store.confirmingPorts(), newConfirmingPorts);
+        return take.getKind() == WorkReport.Kind.PLAIN_TAKE
+                && !trail.isDirect()
+                && !take.getPort().isEmpty()
+                && !confirming.isEmpty()
+                && !confirming.contains(take.getPort());
     }
 
     @Override
@@ -263,21 +304,10 @@ final class Jobs implements Cancellable {
                 answer.getQuery().getJob(), answer.getQuery().getSerial()));
         if (job != null && job.search != null && job.standing == Standing.UNCLAIMED) {
             job.search.hear(answer);
-            if (job.search.fate() != RetrySearch.Fate.OPEN && leased.remove(job)) {
+            if (fateOf(job) != Fate.OPEN && leased.remove(job)) {
                 // Its lease went on only while the answer was awaited.
                 job.time -= Math.max(0, leaseEndNanos(job) - table.nowNanos());
                 leased.add(job);
-            }
-        }
-    }
-
-    @Override
-    public void noteTake(JobResult.Ticket retry, boolean confirms) {
-        Job job = holderOf(retry);
-        if (job != null && job.standing.after(confirms) != job.standing) {
-            job.standing = job.standing.after(confirms);
-            if (job.state == State.LEASED) {
-                reported.add(job);
             }
         }
     }
@@ -460,6 +490,12 @@ final class Jobs implements Cancellable {
     }
 
     @Override
+    public boolean mayHold(Sought attempt) {
+        return table.rowsMayHold(attempt)
+                || attempt.mayLieIn(" by key", queued.leastTag(keys, attempt.item()), table.cursor);
+    }
+
+    @Override
     public boolean affects(int used, int other) {
         return switch (used) {
             case IN -> other == WORK;
@@ -631,7 +667,10 @@ final class Jobs implements Cancellable {
                 var _ = queued.add(job.line.key, job.id, value);
             } else if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial() | (job.serial & LAPSED);
-                job.standing = maySpareRetries && job.attempts > 0 ? Standing.UNCLAIMED : Standing.COUNTED;
+                job.standing = maySpareRetries && (job.attempts > 0 || !trail.isDirect())
+                        ? Standing.UNCLAIMED
+                        : Standing.COUNTED;
+                job.search = null;
                 job.toldLeaseMillis = definition.leaseMillis();
                 if (oldest == null || passedOver.remove(job)) {
                     inlet.recall(job.id);
@@ -848,7 +887,7 @@ final class Jobs implements Cancellable {
             newConfirmingPorts.clear();
         }
         for (Job job : reported) {
-            if ((job.standing == Standing.UNCONFIRMED || job.search != null) && leased.remove(job)) {
+            if ((job.standing == Standing.UNCONFIRMED || !trail.isDirect()) && leased.remove(job)) {
                 // It may have spent its lease in a buffer.
                 lease(job);
             } else {
@@ -992,7 +1031,7 @@ final class Jobs implements Cancellable {
     }
 
     private void lease(Job job) {
-        job.search = null;
+        job.search = job.standing == Standing.UNCLAIMED ? job.search : null;
         job.time = table.nowNanos();
         save(job, State.LEASED);
         leased.add(job);
@@ -1010,30 +1049,41 @@ final class Jobs implements Cancellable {
         return job.time + Math.max(leaseNanos, TimeUnit.MILLISECONDS.toNanos(job.toldLeaseMillis));
     }
 
-    /**
-     * A retry that can get to a port at which takes confirm counts only on evidence: {@code result} has had its ticket, or only other takes have
-     * got it. While it may lie in a buffer it keeps its lease, or that would fill with dead tickets. Returns false while the job is on disk.
-     */
+    /** An attempt that lies in a buffer keeps its lease, or that would fill with dead tickets. Returns false while the job is on disk. */
     private boolean endLease(Job job) {
         if (job.standing != Standing.UNCLAIMED) {
             return expire(job, job.standing != Standing.UNCONFIRMED);
         }
-        RetrySearch search = job.search != null
-                ? job.search
-                : new RetrySearch(trail, table.store, new JobResult.Ticket(job.id, job.serial));
-        if (job.search == null || search.fate() == RetrySearch.Fate.OPEN) {
+        if (fateOf(job) == Fate.OPEN) {
             Value value = valueOf(job);
             if (value == null) {
                 return false;
             }
-            search.look(workOf(job, job.attempts, value).close().join());
+            searchFor(job).look(workOf(job, job.attempts, value).close().join());
         }
-        if (search.fate() == RetrySearch.Fate.OPEN) {
+        Fate fate = fateOf(job);
+        if (fate == Fate.OPEN
+                || (fate == Fate.GONE && isLastTry(job) && searchFor(job).repeat())) {
             leased.remove(job);
             lease(job);
+            return true;
         }
-        job.search = search;
-        return search.fate() == RetrySearch.Fate.OPEN || expire(job, search.fate() == RetrySearch.Fate.BARRED);
+        return expire(job, fate != Fate.MISSED);
+    }
+
+    private Fate fateOf(Job job) {
+        return searchFor(job).whereabouts().fate(job.attempts == 1, isLastTry(job), job.earlier);
+    }
+
+    private boolean isLastTry(Job job) {
+        return job.attempts >= definition.tries();
+    }
+
+    private AttemptSearch searchFor(Job job) {
+        if (job.search == null) {
+            job.search = new AttemptSearch(trail, table.store, new JobResult.Ticket(job.id, job.serial));
+        }
+        return job.search;
     }
 
     /** Returns false while what is to leave is on disk. */
@@ -1055,6 +1105,7 @@ final class Jobs implements Cancellable {
         job.time = table.nowNanos() + pauseNanos;
         job.pauseNanos = pauseNanos;
         job.serial = lapsed ? LAPSED : 0;
+        job.earlier = job.search == null ? null : job.search.whereabouts();
         job.search = null;
         (pauseNanos == 0 ? ready : postponed).add(job);
     }

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
@@ -332,6 +333,11 @@ final class Join implements Cancellable {
     @Override
     public boolean awaitsRounds() {
         return awaitsRounds;
+    }
+
+    @Override
+    public boolean mayHold(Sought attempt) {
+        return table.rowsMayHold(attempt);
     }
 
     @Override

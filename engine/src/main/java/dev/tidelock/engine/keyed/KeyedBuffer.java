@@ -1,13 +1,13 @@
 package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.ImmutableSortedMap;
-import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Coupling;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -15,6 +15,7 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.engine.store.ClockReadings;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -168,25 +169,24 @@ public final class KeyedBuffer extends Region {
         }
     }
 
-    /** For a jobs: a take has got that retry. */
-    public void noteTake(JobResult.Ticket retry, boolean confirms) {
-        kind.noteTake(retry, confirms);
-        noteReport();
+    /** For a jobs: word from its trail. */
+    public void noteReport(WorkReport report) {
+        kind.noteReport(report);
+        noteNews();
     }
 
-    /** For a jobs: a client that confirms has come to that port of its trail. */
-    public void noteConfirmingPort(String port) {
-        kind.noteConfirmingPort(port);
-        noteReport();
+    /** See {@link Kind#mayHold}. */
+    public boolean mayHold(Sought attempt) {
+        return kind.mayHold(attempt);
     }
 
     /** For a jobs: see {@link WorkTrail#ask}. */
     public void noteAnswer(RetryAnswer answer) {
         kind.noteAnswer(answer);
-        noteReport();
+        noteNews();
     }
 
-    private void noteReport() {
+    private void noteNews() {
         if (part.isRunning()) {
             noteWork();
         }

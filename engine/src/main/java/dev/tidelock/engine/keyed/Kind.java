@@ -1,11 +1,12 @@
 package dev.tidelock.engine.keyed;
 
-import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.buffer.Coupling;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
@@ -48,11 +49,8 @@ interface Kind {
     /** A step has used that end, with that item if this leader knows it. It must write nothing here, unless no round can use the buffer. */
     default void used(int end, long stepId, @Nullable Value item) {}
 
-    /** See {@link KeyedBuffer#noteTake}. It must write nothing here. */
-    default void noteTake(JobResult.Ticket retry, boolean confirms) {}
-
-    /** Likewise. */
-    default void noteConfirmingPort(String port) {}
+    /** See {@link KeyedBuffer#noteReport}. It must write nothing here. */
+    default void noteReport(WorkReport report) {}
 
     /** Likewise. */
     default void noteAnswer(RetryAnswer answer) {}
@@ -152,6 +150,9 @@ interface Kind {
     default boolean waitsByDesign() {
         return false;
     }
+
+    /** Whether that attempt at a job may lie between its inlets and its outlets. No item that stays may keep this true of another. */
+    boolean mayHold(Sought attempt);
 
     /** Adds what it holds: all of it, or that of one key. */
     void list(@Nullable String key, Listing listing);

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.LogStore;
 import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Primitive;
@@ -69,6 +71,16 @@ final class Log implements Kind {
     @Override
     public boolean hasRows() {
         return false;
+    }
+
+    /** It has left once any subscriber has passed it. */
+    @Override
+    public boolean mayHold(Sought attempt) {
+        Items items = table.queues.getFirst().items;
+        long furthest = requireNonNull(table.store.log).cursors().stream()
+                .mapToLong(Effect.Subscribe::offset)
+                .reduce(items.start(), Math::max);
+        return attempt.mayLieIn("", furthest, items.end());
     }
 
     @Override

@@ -5,6 +5,7 @@ import static dev.tidelock.model.Primitive.Mailbox.UNCLAIMED;
 
 import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.end.Dispenser;
 import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.store.KeyQueue;
@@ -122,6 +123,11 @@ final class Mailbox implements Kind, Dispenser {
         }
         long dueNanos = expire();
         return isBehind() ? Math.min(dueNanos, table.nowNanos() + SEALING_NANOS) : dueNanos;
+    }
+
+    @Override
+    public boolean mayHold(Sought attempt) {
+        return attempt.mayLieIn("", boxes.leastTag(names, attempt.item()), table.nowNanos() + 1);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HeapPlace;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Table}'s {@link KeyQueues}, as a {@link Kind} uses them. Its {@link QueuePager} decides which items are on disk. */
@@ -39,6 +41,14 @@ final class QueuesByKey {
     @Nullable
     KeyQueue of(String key) {
         return table.store.queues().of(key);
+    }
+
+    /** No entry of that item's queue has a lower tag, nor any entry if the item is null. */
+    long leastTag(@Nullable Keys keys, @Nullable Value item) {
+        Stream<KeyQueue> queues = keys == null || item == null
+                ? table.store.queues().all().stream()
+                : Stream.ofNullable(of(keys.of(item)));
+        return queues.mapToLong(KeyQueue::leastTag).min().orElse(Long.MAX_VALUE);
     }
 
     /** The item must be JSON, and the tag no lower than the key's last. */

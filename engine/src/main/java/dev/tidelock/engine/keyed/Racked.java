@@ -3,6 +3,7 @@ package dev.tidelock.engine.keyed;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.match.Rack;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Value;
@@ -92,6 +93,11 @@ abstract sealed class Racked implements Kind, RackLane.Keeper permits Bag, Pool 
     @Override
     public long surplus() {
         return table.store.rows().size();
+    }
+
+    @Override
+    public boolean mayHold(Sought attempt) {
+        return table.rowsMayHold(attempt);
     }
 
     @Override

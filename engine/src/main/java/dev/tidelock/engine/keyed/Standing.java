@@ -10,20 +10,20 @@ import com.google.common.collect.ImmutableList;
  * </pre>
  */
 enum Standing {
-    /** A first attempt, or a retry whose ticket {@code result} has had. */
+    /** {@code result} has had its ticket, or it is a first attempt that a take has got or that cannot wait on its way. */
     COUNTED,
     /** A take that confirms has got the retry. Others may have read copies. */
     UNCONFIRMED,
     /** Only takes that do not confirm are known to have got it. */
     DELIVERED,
-    /** No port has told of it: it lies in a buffer, a channel has dropped it, or a fault has lost the word. See {@link RetrySearch}. */
+    /** No worker is known to have it: it lies in a buffer, a channel has dropped it, or a fault has lost the word. See {@link AttemptSearch}. */
     UNCLAIMED;
 
     /** Rows store the codes. */
     static final ImmutableList<Standing> BY_CODE = ImmutableList.of(COUNTED, UNCONFIRMED, DELIVERED, UNCLAIMED);
 
-    Standing after(boolean takeConfirms) {
-        Standing told = takeConfirms ? UNCONFIRMED : DELIVERED;
+    Standing after(boolean takeConfirms, boolean isFirstAttempt) {
+        Standing told = !takeConfirms ? DELIVERED : isFirstAttempt ? COUNTED : UNCONFIRMED;
         return compareTo(told) < 0 ? this : told;
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.ImmutableSortedMap;
+import dev.tidelock.engine.buffer.Sought;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HeapPlace;
@@ -48,6 +49,7 @@ final class Table {
     private final int face;
     private final Runnable wake;
     private @Nullable QueuesByKey queuesByKey;
+    private @Nullable HeldTickets tickets;
     private final int partition;
 
     /**
@@ -208,6 +210,17 @@ final class Table {
         }
         row.heapItems.forEach(item -> item.keepDecoded(null));
         write(new Effect.Row(face, row, keptItems));
+        if (tickets != null) {
+            tickets.add(row);
+        }
+    }
+
+    /** See {@link Kind#mayHold}. */
+    boolean rowsMayHold(Sought attempt) {
+        if (tickets == null) {
+            tickets = new HeldTickets(this);
+        }
+        return tickets.mayInclude(attempt);
     }
 
     TableRow row(long id) {
@@ -219,6 +232,9 @@ final class Table {
             pager.release(row(id), 0);
         }
         write(new Effect.DropRow(face, id));
+        if (tickets != null) {
+            tickets.remove(id);
+        }
     }
 
     void noteConfirmingPort(String port) {

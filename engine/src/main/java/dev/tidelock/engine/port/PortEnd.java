@@ -430,6 +430,13 @@ public final class PortEnd extends OwnEnd {
         }
         lane.settled(use.index(), effect, durable);
         super.applied(use, effect, durable);
+        noteShortage();
+    }
+
+    private void noteShortage() {
+        if (!takeWatchers.isEmpty() && !hasSupply()) {
+            takeWatchers.noteShortage();
+        }
     }
 
     @Override
@@ -440,6 +447,7 @@ public final class PortEnd extends OwnEnd {
         }
         lane.settled(use.index(), run, durable);
         super.applied(use, run, itemBytes, durable);
+        noteShortage();
     }
 
     @Override

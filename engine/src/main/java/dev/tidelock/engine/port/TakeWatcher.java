@@ -7,5 +7,5 @@ public interface TakeWatcher {
     /** A client that confirms its retries has come, for the first time under this leader. */
     void noteConfirmingClient(String port);
 
-    void noteTaken(Value item, boolean confirms);
+    void noteTaken(String port, Value item, boolean confirms);
 }

@@ -9,6 +9,7 @@ public final class TakeWatchers {
     private final List<TakeWatcher> watchers = new ArrayList<>(0);
     private final String port;
     private boolean hadConfirmingClient;
+    private long shortages;
 
     TakeWatchers(String port) {
         this.port = port;
@@ -24,6 +25,15 @@ public final class TakeWatchers {
     /** Under this leader. */
     public boolean hadConfirmingClient() {
         return hadConfirmingClient;
+    }
+
+    /** How often a step has left no take waiting, under this leader. */
+    public long shortages() {
+        return shortages;
+    }
+
+    void noteShortage() {
+        shortages++;
     }
 
     void noteConfirmingClient() {
@@ -43,7 +53,7 @@ public final class TakeWatchers {
             }
             if (!askers.isEmpty()) {
                 for (TakeWatcher watcher : watchers) {
-                    watcher.noteTaken(items.get(place), confirms);
+                    watcher.noteTaken(port, items.get(place), confirms);
                 }
             }
         }

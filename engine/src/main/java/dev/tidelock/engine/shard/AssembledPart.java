@@ -361,7 +361,7 @@ final class AssembledPart {
 
     private WorkTrails trails() {
         if (trails == null) {
-            trails = new WorkTrails(live, ports, keyed);
+            trails = new WorkTrails(live, ends, ports, keyed);
         }
         return trails;
     }

@@ -3,8 +3,11 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.cel.JobResult.Ticket;
+import dev.tidelock.engine.buffer.Arrival;
+import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Walk;
 import dev.tidelock.engine.buffer.Ways;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.keyed.WorkTrail;
 import dev.tidelock.engine.link.Urgency;
@@ -16,6 +19,7 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
 import dev.tidelock.engine.proto.Messages.RetryQuery;
 import dev.tidelock.engine.proto.Messages.WorkReport;
+import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.Value;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells each {@code jobs} which kind of take has got its retries, whatever lies between. The buffer lays a <i>trail</i> along all ways
+ * Tells each {@code jobs} which kind of take has got its attempts, whatever lies between, and which have become dead letters. The buffer lays a <i>trail</i> along all ways
  * that its work can go, from part to part. The ports that it reaches report back along it.
  *
  * <p>No part of it is saved: a trail is laid again to a neighbour that has a new leader. A report that a fault loses makes a retry free at worst.
@@ -36,17 +40,21 @@ final class WorkTrails {
     /** A larger item is not sent with a query, so the filters of other parts are taken to pass it. */
     private static final int MOST_QUERY_BYTES = 16 << 10;
 
+    /** From this level of formats on, all parts know of dead letters' crossings and of ways that bar an attempt. */
+    private static final int TRAITS_LEVEL = 4;
+
     private final LivePart part;
     private final Map<String, PortEnd> ports;
     private final Map<String, KeyedBuffer> keyed;
     private final Ways ways;
     private final Map<String, Trail> trails = new LinkedHashMap<>();
 
-    WorkTrails(LivePart part, Map<String, PortEnd> ports, Map<String, KeyedBuffer> keyed) {
+    WorkTrails(LivePart part, List<OwnEnd> ends, Map<String, PortEnd> ports, Map<String, KeyedBuffer> keyed) {
         this.part = part;
         this.ports = ports;
         this.keyed = keyed;
         this.ways = new Ways(part.store.part());
+        ways.letterEnds().forEach(end -> ((BufferEnd) ends.get(end)).watcher = this::noteLetter);
     }
 
     /** For a buffer of this part. */
@@ -60,7 +68,7 @@ final class WorkTrails {
         for (Trail trail : trails.values()) {
             trail.crossings.stream().filter(way -> way.neighbour() == neighbour).forEach(trail::lay);
             if (trail.route.contains(neighbour)) {
-                trail.repeatConfirmingPorts();
+                trail.noteGap();
             }
         }
     }
@@ -68,7 +76,7 @@ final class WorkTrails {
     void receive(Messages.WorkTrail message) {
         Trail trail = trail(message.getJobs(), message.getRouteList());
         trail.extend(ways.shared(message.getCrossing()));
-        trail.repeatConfirmingPorts();
+        trail.noteGap();
     }
 
     void receive(WorkReport report) {
@@ -77,16 +85,16 @@ final class WorkTrails {
         if (trail != null && isOfPort) {
             trail.confirmingPorts.add(report.getPort());
         }
-        if (pass(report.getRouteList(), -1, Messages.Message.newBuilder().setWorkReport(report))) {
-            return;
+        if (!pass(report.getRouteList(), -1, Messages.Message.newBuilder().setWorkReport(report))) {
+            requireNonNull(keyed.get(report.getJobs())).noteReport(report);
         }
-        KeyedBuffer jobs = requireNonNull(keyed.get(report.getJobs()));
-        if (isOfPort) {
-            jobs.noteConfirmingPort(report.getPort());
-        } else {
-            jobs.noteTake(
-                    new Ticket(report.getJob(), report.getSerial()),
-                    report.getKind() == WorkReport.Kind.CONFIRMING_TAKE);
+    }
+
+    private void noteLetter(Value sealed) {
+        DeadLetter letter = DeadLetter.open(sealed);
+        if (letter.cause() != null) {
+            String end = letter.cause().buffer();
+            trails.values().forEach(trail -> trail.report(WorkReport.Kind.DEAD_LETTER, end, letter.item()));
         }
     }
 
@@ -122,39 +130,67 @@ final class WorkTrails {
             return null;
         }
         Map<String, Long> marks = new LinkedHashMap<>(query.getMarksMap());
+        Trail trail = trails.get(query.getJobs());
+        if (trail != null) {
+            trail.followLetters();
+        }
         Walk walk = new Walk(
                 part.store,
-                marks,
-                query.getCrossing().isEmpty() ? ways.behind(query.getJobs()) : ways.shared(query.getCrossing()),
-                new Walk.Arrival(query.hasItem() ? Wire.value(query.getItem()) : null, query.getClear()));
+                (buffer, attempt) -> requireNonNull(keyed.get(buffer)).mayHold(attempt),
+                new Ticket(query.getJob(), query.getSerial()),
+                query.getSetAsideList(),
+                marks);
+        Arrival start = query.getCrossing().isEmpty() && query.getSetAsideList().contains(query.getJobs())
+                ? Arrival.BARRED
+                : Arrival.of(query.hasItem() ? Wire.value(query.getItem()) : null, query.getClear(), query.getTraits());
         RetryAnswer.Builder answer = RetryAnswer.newBuilder()
                 .setQuery(query.toBuilder().clearItem().clearMarks())
-                .setKnewItem(query.hasItem())
-                .putAllMarks(marks);
-        walk.arrivals().forEach((place, arrival) -> {
-            place.takePorts().forEach(port -> answer.addPorts(describe(port, arrival)));
-            place.crossings().forEach(way -> answer.addOnward(onward(query, way, arrival)));
-        });
-        return answer.build();
+                .setKnewItem(query.hasItem());
+        long watch = trail == null ? part.context.ticket() : trail.watch;
+        walk.from(
+                        query.getCrossing().isEmpty() ? ways.behind(query.getJobs()) : ways.shared(query.getCrossing()),
+                        start)
+                .forEach((place, arrival) -> {
+                    if (!arrival.isBarred() || hasTraits() || isOwnAndLocal(query, place)) {
+                        place.takePorts()
+                                .forEach(port ->
+                                        answer.addPorts(describe(port, arrival).setWatch(watch)));
+                        place.crossings().forEach(way -> answer.addOnward(onward(query, way, arrival)));
+                    }
+                });
+        return answer.putAllMarks(marks).build();
     }
 
-    private RetryAnswer.Port.Builder describe(String name, Walk.Arrival arrival) {
+    private boolean hasTraits() {
+        return part.context.host.level() >= TRAITS_LEVEL;
+    }
+
+    private static boolean isOwnAndLocal(RetryQuery query, Ways.Place place) {
+        return query.getRouteCount() == 1 && place.crossings().isEmpty();
+    }
+
+    private RetryAnswer.Port.Builder describe(String name, Arrival arrival) {
         PortEnd port = requireNonNull(ports.get(name));
         Value item = arrival.item();
+        boolean showsTicket = item != null && !Ticket.allIn(item).isEmpty();
         return RetryAnswer.Port.newBuilder()
                 .setName(name)
                 .setConfirming(port.takeWatchers.hadConfirmingClient())
                 .setClear(arrival.clear())
+                .setTraits(arrival.traits())
+                .setShortages(port.takeWatchers.shortages())
+                .setHidesTicket(!showsTicket)
                 .setAwaited(arrival.clear()
                         && port.lanes().stream().anyMatch(lane -> lane.limit() > lane.position())
-                        && (item == null || !Ticket.allIn(item).isEmpty()));
+                        && (item == null || showsTicket));
     }
 
-    private static RetryQuery.Builder onward(RetryQuery query, Ways.Crossing way, Walk.Arrival arrival) {
+    private static RetryQuery.Builder onward(RetryQuery query, Ways.Crossing way, Arrival arrival) {
         RetryQuery.Builder next = RetryQuery.newBuilder()
                 .addAllRoute(routeTo(way.neighbour(), query.getRouteList()))
                 .setCrossing(way.name())
-                .setClear(arrival.clear());
+                .setClear(arrival.clear())
+                .setTraits(arrival.traits());
         Value item = arrival.item();
         return item == null || item.size() > MOST_QUERY_BYTES ? next : next.setItem(Wire.item(item));
     }
@@ -185,6 +221,14 @@ final class WorkTrails {
         /** Only its buffer knows when the other parts can read of it. */
         private boolean goesAfar;
 
+        private boolean hasBuffer;
+
+        /** Those that it has yet to follow. */
+        private final Set<Ways.Place> letters = new LinkedHashSet<>(0);
+
+        /** When a report was last in danger of being lost. */
+        private long watch = part.context.ticket();
+
         Trail(String jobs, List<Integer> route) {
             this.jobs = jobs;
             this.route = route;
@@ -206,17 +250,26 @@ final class WorkTrails {
         }
 
         @Override
+        public boolean isDirect() {
+            return !hasBuffer && crossings.isEmpty() && route.size() == 1;
+        }
+
+        @Override
         public void noteConfirmingClient(String port) {
             receive(report(WorkReport.Kind.CONFIRMING_CLIENT).setPort(port).build());
         }
 
         @Override
-        public void noteTaken(Value item, boolean confirms) {
-            if (Ticket.isOfFirstAttempt(item)) {
-                return;
+        public void noteTaken(String port, Value item, boolean confirms) {
+            if (!isDirect() || !Ticket.isOfFirstAttempt(item)) {
+                report(confirms ? WorkReport.Kind.CONFIRMING_TAKE : WorkReport.Kind.PLAIN_TAKE, port, item);
             }
+        }
+
+        void report(WorkReport.Kind kind, String end, Value item) {
             for (Ticket ticket : Ticket.allIn(item)) {
-                receive(report(confirms ? WorkReport.Kind.CONFIRMING_TAKE : WorkReport.Kind.PLAIN_TAKE)
+                receive(report(kind)
+                        .setPort(end)
                         .setJob(ticket.job())
                         .setSerial(ticket.serial())
                         .build());
@@ -230,6 +283,19 @@ final class WorkTrails {
                                 requireNonNull(ports.get(port)).takeWatchers.add(this));
                 crossings.addAll(place.crossings());
                 place.crossings().forEach(this::lay);
+                hasBuffer |= ways.isExit(place);
+                if (place.letters() != null && !place.letters().crossings().isEmpty()) {
+                    letters.add(place.letters());
+                }
+            }
+            followLetters();
+        }
+
+        void followLetters() {
+            if (!letters.isEmpty() && hasTraits()) {
+                List<Ways.Place> places = List.copyOf(letters);
+                letters.clear();
+                places.forEach(this::extend);
             }
         }
 
@@ -243,7 +309,8 @@ final class WorkTrails {
             }
         }
 
-        void repeatConfirmingPorts() {
+        void noteGap() {
+            watch = part.context.ticket();
             List.copyOf(confirmingPorts).forEach(this::noteConfirmingClient);
         }
 

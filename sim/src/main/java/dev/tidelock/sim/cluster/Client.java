@@ -72,7 +72,7 @@ final class Client {
     Client(World world, Connector.Port port, SplittableRandom random) {
         this.world = world;
         this.port = port;
-        this.name = world.newClientName();
+        this.name = world.newClientName(port.name());
         this.random = random;
         this.window = 1 + random.nextInt(random.nextBoolean() ? 4 : 12);
         this.trickles = random.nextBoolean();
@@ -237,7 +237,7 @@ final class Client {
             world.count("client is forgotten");
             main.forget();
             endLife();
-            name = world.newClientName();
+            name = world.newClientName(port.name());
             generation = Opening.ANY_GENERATION;
             pastGenerations.clear();
             seek = null;

@@ -97,9 +97,10 @@ final class World {
         return Value.json(++items + padding);
     }
 
-    String newClientName() {
+    /** A take that confirms would make the unread port one of workers, for whom attempts wait. */
+    String newClientName(String port) {
         String name = "client-" + ++names;
-        if (names % 3 < confirmingThirds) {
+        if (names % 3 < confirmingThirds && !port.equals(KeyedScenarios.UNREAD_PORT)) {
             confirmingClients.add(name);
         }
         return name;

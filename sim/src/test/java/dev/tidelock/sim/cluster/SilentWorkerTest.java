@@ -2,7 +2,6 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
@@ -252,27 +251,106 @@ class SilentWorkerTest {
     }
 
     static Stream<Way> hiddenDroppingWays() {
+        String join = "sync(w, j[1]) sync(w, j[2]) join<\"0\", \"1h\", 9>(j[1..2], g, copy) ";
+        String joined = "j[1]=0 j[2]=0 g=0 copy=0 ";
+        String failing = "filter<\"value.absent\">(w, m) fifo<9>(m, copy)";
         return Stream.of(
-                new Way(
-                        "sync(w, j[1]) sync(w, j[2]) join<\"0\", \"1h\", 9>(j[1..2], g, copy) filter<\"false\">(g, work)",
-                        "j[1]=0 j[2]=0 g=0 copy=0 work=0"),
-                new Way("sync(w, work) filter<\"value.absent\">(w, m) fifo<9>(m, copy)", "work=0 m=0 copy=0"));
+                new Way(join + "filter<\"false\">(g, work)", joined + "work=0"),
+                new Way(join + "filter<\"false\">(g, m) lossy(m, work)", joined + "m=1 work=2"),
+                new Way(join + "transformer<\"value.absent\">(g, m) lossy(m, work)", joined + "m=1 work=1"),
+                new Way("sync(w, work) " + failing, "work=0 m=0 copy=0"),
+                new Way("lossy(w, work) " + failing, "work=1 m=2 copy=2"),
+                new Way("fifo1(w, n) sync(n, work) filter<\"value.absent\">(n, copy)", "n=1 work=2 copy=0"),
+                new Way("syncfifo1(w, m) filter<\"false\">(m, n) lossy(n, work)", "m=0 n=0 work=1"),
+                new Way("bag<9>(w, m) filter<\"false\">(m, n) lossy(n, work)", "m=0 n=0 work=0"));
     }
 
-    /** Expected to fail, as the known issues say: when a way stops throwing, move it to {@link #droppingWays}. */
     @ParameterizedTest
     @MethodSource("hiddenDroppingWays")
-    void alsoWhereTheWalkCannotSeeThat(Way way) {
-        assertThatThrownBy(() -> butOneThatCanGetToNoSuchPortCounts(way)).hasMessageContaining("size: 1 but was: 0");
+    void soDoesOneThatIsDroppedOnceItHasBeenRemadeOrOnAnotherBranch(Way way) {
+        for (boolean confirms : List.of(true, false)) {
+            Lockstep cluster = way.deploy();
+            (confirms ? confirming(cluster, "idle") : cluster.open("work")).take();
+            putJob(cluster, 4200);
+
+            assertThat(failures(cluster)).as("confirms: %s", confirms).hasSize(1);
+        }
     }
 
-    /** Nothing tells a worker that has yet to come from one that will never confirm. */
-    @Test
-    void aRetryCountsWhileItWaitsAtAPortWhereNoTakeHasConfirmed() {
-        Lockstep cluster = new Way("fifo<9>(w, work)", "work=0").deploy();
-        putJob(cluster, 3100);
+    static Stream<Way> waitingWays() {
+        return Stream.concat(
+                bufferedWays(),
+                Stream.of(
+                        new Way("syncfifo1(w, work)", "work=0"),
+                        new Way("bag<9>(w, m) fifo1(m, work)", "m=0 work=1"),
+                        new Way("fifo<9>(w, work) fifo<9>(w, copy)", "work=1 copy=2")));
+    }
 
-        assertThat(failures(cluster)).singleElement().asString().containsPattern("(\"lease expired\",?){3}]");
+    @ParameterizedTest
+    @MethodSource("waitingWays")
+    void aJobWithOneTryWaitsInABufferForItsFirstWorkerAndHasAWholeLeaseThen(Way way) {
+        for (boolean confirms : List.of(true, false)) {
+            Lockstep cluster = new Lockstep(way.definition().replace("3, 100", "1, 100"), way.shards());
+            putJob(cluster, 6950);
+            Service worker = confirms ? confirming(cluster, "late") : cluster.open("work");
+            worker.takeAll(3);
+            cluster.run(900);
+            assertThat(failures(cluster)).isEmpty();
+            cluster.run(200);
+
+            assertThat(attempts(worker)).containsExactly(1);
+            assertThat(failures(cluster)).hasSize(1);
+        }
+    }
+
+    @Test
+    void anAttemptWaitsForWorkersThatHaveGoneThoughItsCopyIsRead() {
+        Lockstep cluster = new Way("fifo<9>(w, work) fifo<9>(w, copy)", "work=1 copy=2").deploy();
+        confirming(cluster, "gone");
+        cluster.open("copy").takeAll(9);
+        putJob(cluster, 6500);
+        Service back = confirming(cluster, "back");
+        back.takeAll(3);
+        cluster.run(500);
+
+        assertThat(attempts(back)).containsExactly(1);
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @Test
+    void andForItsOwnKindOfWorkerThoughAnotherKindHasCome() {
+        String filters = "filter<\"value.job == 1\">(w, m) fifo<9>(m, copy) filter<\"value.job != 1\">(w, work)";
+        Lockstep cluster = new Way(filters, "m=0 copy=1 work=2").deploy();
+        confirming(cluster, "other").take();
+        putJob(cluster, 6500);
+
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "bag<9>(w, ask) pool<\"value\", \"a.job == 1\", 99>(copy, remove, ask, got) binop<\"a\">(ask, got, m)",
+                "sync(w, j[1]) transformer<\"{'job': 1}\">(copy, j[2]) join<\"value.job\", \"1h\", 99>(j[1..2], ask, got)"
+                        + " syncdrain(got, got) syncdrain(remove, remove) transformer<\"value.items[0]\">(ask, m)"
+            })
+    void aJobThatIsStuckInATableHoldsUpNoOther(String table) {
+        Lockstep cluster = new Lockstep(
+                "(in, work, result, out, failed, copy, remove) { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) "
+                        + table + " lossy(m, work) }",
+                "in=0 work=0");
+        Service worker = confirming(cluster, "slow");
+        Service partners = cluster.open("copy");
+        for (int partner = 0; partner < 20; partner++) {
+            partners.put(item(partner));
+        }
+        cluster.open("in", "stuck").put(item(2));
+        putJob(cluster, 3500);
+        worker.take();
+        cluster.run(1000);
+
+        assertThat(attempts(worker)).containsExactly(2);
+        assertThat(failures(cluster)).isEmpty();
     }
 
     static Stream<Way> lossyWays() {
@@ -298,11 +376,15 @@ class SilentWorkerTest {
 
     @ParameterizedTest
     @MethodSource({"lossyWays", "bufferedWays"})
-    void whereNoTakeEverConfirmedARetryThatNobodyGetsCounts(Way way) {
+    void aJobOutlastsItsTriesUntilTheFirstWorkerComes(Way way) {
         Lockstep cluster = way.deploy();
-        putJob(cluster, 3100);
+        putJob(cluster, 6500);
+        assertThat(failures(cluster)).isEmpty();
+        Service worker = cluster.open("work");
+        worker.take();
+        cluster.run(1000);
 
-        assertThat(failures(cluster)).hasSize(1);
+        assertThat(attempts(worker)).singleElement().isIn(1, 2);
     }
 
     @ParameterizedTest

@@ -62,8 +62,8 @@ public final class Reference {
     }
 
     /**
-     * The same, where the retries with those tickets are free unless {@code result} has had them. Such a retry can get to a port at which takes
-     * confirm, and one of those has got it, or no take at all.
+     * The same, where the retries with those tickets are free unless {@code result} has had them. A take that confirms has got such a
+     * retry, or it has missed the workers.
      */
     public List<State> timeouts(State state, Set<Value> sparedTickets) {
         List<State> later = new ArrayList<>();

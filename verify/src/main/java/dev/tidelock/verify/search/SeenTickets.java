@@ -30,7 +30,9 @@ final class SeenTickets implements KeyedModel.Tickets {
     private final Map<Integer, Long> confirmingSinceNs = new HashMap<>();
 
     private final Set<String> all = new HashSet<>();
-    private final boolean anyConfirms;
+    /** Whether a take confirms, or a channel may lose an attempt for want of a taker. */
+    private final boolean mayBeFree;
+
     private final boolean showsAllWork;
     private boolean areInOrder = true;
 
@@ -39,15 +41,14 @@ final class SeenTickets implements KeyedModel.Tickets {
                 .filter(client -> !client.puts && wiring.has(Primitive.Jobs.class::isInstance))
                 .flatMap(client -> client.ops().stream())
                 .toList();
-        anyConfirms = asked.stream().anyMatch(take -> take.everConfirms);
+        mayBeFree = asked.stream().anyMatch(take -> take.everConfirms)
+                || works(wiring).anyMatch(work -> mayLose(wiring, work));
         asked.stream()
                 .filter(Op::completed)
                 .sorted(Comparator.<Op>comparingLong(take -> take.answeredNs).thenComparingLong(take -> take.seq))
                 .forEach(this::learn);
-        showsAllWork = IntStream.range(0, wiring.channelCount())
-                .filter(channel -> wiring.primitive(channel) instanceof Primitive.Jobs)
-                .allMatch(jobs -> showsAllWork(wiring, wiring.node(wiring.outputs(jobs)[0])));
-        areInOrder &= !anyConfirms || (asked.stream().noneMatch(Op::uncertain) && showsAllWork);
+        showsAllWork = works(wiring).allMatch(work -> showsAllWork(wiring, work));
+        areInOrder &= !mayBeFree || (asked.stream().noneMatch(Op::uncertain) && showsAllWork);
     }
 
     /**
@@ -60,7 +61,7 @@ final class SeenTickets implements KeyedModel.Tickets {
 
     /** Whether it holds a retry that may be given again. If it is a dead letter, its ticket has no place here. */
     boolean mayBeUncounted(Value item) {
-        return anyConfirms
+        return mayBeFree
                 && Values.exactTree(item).findParents("ticket").stream()
                         .anyMatch(work -> work.path("attempt").asInt() > 1);
     }
@@ -73,10 +74,10 @@ final class SeenTickets implements KeyedModel.Tickets {
                 : MADE_UP.of(Values.key(job) >>> Byte.SIZE, job, attempt, uncounted);
     }
 
-    /** Beside takes that confirm, a retry is also free if a lossy has dropped it, or a fault has lost the word of another kind of take. */
+    /** A retry is also free if a lossy has dropped it, or a fault has lost the word of a take that does not confirm. */
     @Override
     public Lapse lapse(Value ticket, long dueNs) {
-        if (!anyConfirms) {
+        if (!mayBeFree) {
             return Lapse.COUNTS;
         }
         List<Op> got = takes.get(ticket);
@@ -98,7 +99,7 @@ final class SeenTickets implements KeyedModel.Tickets {
                 int attempt = work.path("attempt").asInt();
                 Value ticket = Value.json(work.path("ticket").toString());
                 if (!takes.containsKey(ticket)) {
-                    place(ticket, take, byAttempt.get(Values.mix(job, attempt)), anyConfirms && attempt > 1);
+                    place(ticket, take, byAttempt.get(Values.mix(job, attempt)), mayBeFree && attempt > 1);
                 }
                 takes.put(ticket, take);
                 if (take.alwaysConfirms) {
@@ -117,6 +118,26 @@ final class SeenTickets implements KeyedModel.Tickets {
                     && (earlier.client.equals(take.client) ? earlier.seq < take.seq : earlier.answeredNs < take.sentNs);
         }
         ofAttempt.add(ticket);
+    }
+
+    private static IntStream works(Wiring wiring) {
+        return IntStream.range(0, wiring.channelCount())
+                .filter(channel -> wiring.primitive(channel) instanceof Primitive.Jobs)
+                .map(jobs -> wiring.node(wiring.outputs(jobs)[0]));
+    }
+
+    private static boolean mayLose(Wiring wiring, int work) {
+        BitSet reached = wiring.downstream(work, channel -> !(wiring.primitive(channel) instanceof Primitive.Jobs));
+        return IntStream.range(0, wiring.channelCount())
+                .filter(channel -> IntStream.of(wiring.inputs(channel)).anyMatch(end -> reached.get(wiring.node(end))))
+                .anyMatch(channel -> switch (wiring.primitive(channel)) {
+                    case Primitive.Lossy _,
+                            Primitive.Router _,
+                            Primitive.Mailbox _,
+                            Primitive.Log _,
+                            Primitive.Rules _ -> true;
+                    default -> false;
+                });
     }
 
     /** Whether each step that gives out a job serves a take, or all jobs come in order to one port, which has shown every ticket that any has. */
