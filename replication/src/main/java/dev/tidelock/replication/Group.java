@@ -82,6 +82,9 @@ public interface Group extends Appender, AutoCloseable {
     /** While the disk is short of space, the copy takes snapshots sooner, and keeps no log behind them. Its log leaves room for the next. */
     void setShortOfSpace(boolean isShort, long freeBytes);
 
+    /** About the most that its next snapshot will take: the last one, and all that was logged since. Cheap, and never blocks. */
+    long nextSnapshotBytes();
+
     GroupStatus status();
 
     /** Fails while the copy's files are not open. */

@@ -46,7 +46,7 @@ final class Enclosure {
         for (OwnEnd own : ends) {
             if (own instanceof BufferEnd end && quota.isLong(end.store)) {
                 areLong.add(end.buffer.name());
-                lacksDisk |= quota.isTooMuchForDisk(end.store.items().diskBytes());
+                lacksDisk |= quota.isTooMuchForDisk(end.store.diskBytes());
             }
         }
         quota.setLacksDisk(lacksDisk);
@@ -88,10 +88,7 @@ final class Enclosure {
         leastLetterBytes = Math.min(leastLetterBytes, bytes);
         BacklogQuota quota = part.backlog;
         boolean haveOutgrown = bytes > quota.mostLetterBytes(leastLetterBytes);
-        return Set.copyOf(Maps.filterValues(
-                        letters,
-                        store -> haveOutgrown
-                                || quota.isTooMuchForDisk(store.items().diskBytes()))
+        return Set.copyOf(Maps.filterValues(letters, store -> haveOutgrown || quota.isTooMuchForDisk(store.diskBytes()))
                 .keySet());
     }
 }

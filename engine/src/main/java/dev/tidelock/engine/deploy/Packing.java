@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a shipment. A record has each value once, however many ends get it. So the ends advance side by side: one that comes to a
- * shared value waits for the others that have it, and they all get it in the same record.
+ * shared value waits for the others that have it, and they all get it in the same record. So do a port's clients.
  */
 final class Packing implements Shipment {
     private final List<Iterable<Effect>> runs;
     private final Deque<PeekingIterator<Effect>> movable = new ArrayDeque<>();
+
+    /** What follows the clients' outcomes at each port. It waits until all else has been packed. */
+    private final Deque<PeekingIterator<Effect>> deferred = new ArrayDeque<>();
+
     private final Map<Equivalence.Wrapper<Value>, List<PeekingIterator<Effect>>> waiting = new LinkedHashMap<>();
     private final IdentityHashMap<Value, Integer> usesLeft = new IdentityHashMap<>();
     private final RecordWriter record = new RecordWriter();
@@ -42,17 +46,24 @@ final class Packing implements Shipment {
 
     @Override
     public boolean hasMore() {
-        return !movable.isEmpty() || !waiting.isEmpty();
+        return !movable.isEmpty() || !waiting.isEmpty() || !deferred.isEmpty();
     }
 
     @Override
     public ByteString next(int bytes) {
-        if (!counted && movable.size() > 1) {
-            countUses();
+        if (!counted) {
+            counted = true;
+            for (int left = movable.size(); left > 0; left--) {
+                partClients(movable.remove());
+            }
+            if (movable.size() > 1) {
+                countUses();
+            }
         }
-        counted = true;
         while (hasMore() && (record.isEmpty() || record.size() < bytes)) {
-            if (movable.isEmpty()) {
+            if (movable.isEmpty() && waiting.isEmpty()) {
+                movable.add(deferred.remove());
+            } else if (movable.isEmpty()) {
                 // The ends have their values in different orders, so this one may be sent again later.
                 release(waiting.keySet().iterator().next());
             } else {
@@ -60,6 +71,27 @@ final class Packing implements Shipment {
             }
         }
         return record.finish();
+    }
+
+    /** Gives each client at the start of the run, with its outcomes, a run of its own. */
+    private void partClients(PeekingIterator<Effect> run) {
+        Deque<PeekingIterator<Effect>> rest = run.peek() instanceof Effect.AddClient ? deferred : movable;
+        while (run.hasNext() && run.peek() instanceof Effect.AddClient) {
+            List<Effect> client = new ArrayList<>(1);
+            do {
+                client.add(requireNonNull(run.next()));
+            } while (run.hasNext() && isOutcome(requireNonNull(run.peek())));
+            movable.add(Iterators.peekingIterator(client.iterator()));
+        }
+        if (run.hasNext()) {
+            rest.add(run);
+        }
+    }
+
+    private static boolean isOutcome(Effect effect) {
+        return effect instanceof Effect.Use
+                || effect instanceof Effect.TakeSealed
+                || effect instanceof Effect.AppendOutcomes;
     }
 
     private void countUses() {

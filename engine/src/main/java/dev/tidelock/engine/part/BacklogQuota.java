@@ -204,8 +204,7 @@ public final class BacklogQuota {
 
     /** Whether that buffer meets a limit now, or would if the connector reached its own. */
     public boolean isLong(EndStore buffer) {
-        return (isLimited() && buffer.liveBytes() > shortBytes)
-                || isTooMuchForDisk(buffer.items().diskBytes());
+        return (isLimited() && buffer.liveBytes() > shortBytes) || isTooMuchForDisk(buffer.diskBytes());
     }
 
     /** Null if that buffer may take new items. */
@@ -213,7 +212,7 @@ public final class BacklogQuota {
         if (bytes >= partBytes && buffer.liveBytes() > shortBytes) {
             return StorageLimit.MAX_BYTES;
         }
-        return isTooMuchForDisk(buffer.items().diskBytes()) ? StorageLimit.DISK : null;
+        return isTooMuchForDisk(buffer.diskBytes()) ? StorageLimit.DISK : null;
     }
 
     /** The limit that the whole connector is at. A part that has only used up its share is given another. */
@@ -236,8 +235,7 @@ public final class BacklogQuota {
 
     /** Whether a job may be begun whose result could go to that buffer. */
     public boolean hasRoomForResults(EndStore buffer) {
-        return !isPast(mostBytesForWork, buffer)
-                && !isTooMuchForDisk(buffer.items().diskBytes());
+        return !isPast(mostBytesForWork, buffer) && !isTooMuchForDisk(buffer.diskBytes());
     }
 
     /** What dead letters may grow to that held so much when the connector reached its limit. */

@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
  * buffers never stop the takes that would empty them. A pool is assured a little, and may use whatever the others leave.
  *
  * <p>Each part counts through its {@link Account}, and whatever can be held back is an {@link Occupant}. Occupants that can
- * use the disk are evicted long before their pool is short, so they are held back only while the disk lags.
+ * use the disk are evicted long before their pool is short, so they are held back only while the disk lags. What they hold lies in each
+ * snapshot too, so a nearly full disk bounds them as well.
  */
 public final class Budget {
     private static final int SHARES = 64;
@@ -33,6 +34,9 @@ public final class Budget {
     private static final long UNLIMITED_BYTES = Long.MAX_VALUE / 4;
     private static final long SMALL_STEP_BYTES = 64 << 10;
     private static final long LEAST_STEP_BYTES = 4L * Limits.VALUE_BYTES;
+
+    /** What each kind that snapshots hold may still add at a full disk. The disk's reserve covers it. */
+    private static final long LEAST_DISK_BYTES = 6 << 20;
 
     /** Room comes an item at a time, and is offered to all who wait once in this time. */
     private static final long RELIEF_MILLIS = 5;
@@ -108,6 +112,11 @@ public final class Budget {
     private final Chore grant;
     private long limitBytes = UNLIMITED_BYTES;
 
+    /** What a pool that snapshots hold has free at most. By the rule of fairness, its large holders then stop at three times that. */
+    private long diskBytes = UNLIMITED_BYTES;
+
+    private long ampleBytes = UNLIMITED_BYTES / 4;
+
     /** What all pools use beyond their assured shares. */
     private long borrowedBytes;
 
@@ -139,12 +148,27 @@ public final class Budget {
             borrowedBytes = Arrays.stream(Kind.values())
                     .mapToLong(kind -> borrowedBytes(kind, pool(kind)))
                     .sum();
-            // Each deploy on the server moves the limit, so thousands of accounts are visited only if it concerns any.
-            if (anyClosed || pools.values().stream().anyMatch(this::isShort)) {
-                closeAccounts.schedule();
-            }
-            relief.schedule();
+            noteNewLimit();
         }
+    }
+
+    /** Takes what one buffer may keep on the disk. Returns whether every part must be told, as {@link Quotas} says. */
+    public boolean limitDisk(long bufferDiskBytes) {
+        long before = diskBytes;
+        diskBytes = LEAST_DISK_BYTES + Math.min(bufferDiskBytes, UNLIMITED_BYTES);
+        if (before != diskBytes && Math.min(before, diskBytes) < limitBytes) {
+            noteNewLimit();
+        }
+        return quotas.setBufferDiskBytes(bufferDiskBytes);
+    }
+
+    private void noteNewLimit() {
+        ampleBytes = Math.min(limitBytes / 4, diskBytes);
+        // Each deploy on the server moves the limit, so thousands of accounts are visited only if it concerns any.
+        if (anyClosed || pools.values().stream().anyMatch(this::isShort)) {
+            closeAccounts.schedule();
+        }
+        relief.schedule();
     }
 
     public void countEnded(long moreBytes) {
@@ -201,7 +225,7 @@ public final class Budget {
 
     /** So little is used that no pool can be short, which spares puts and takes all further arithmetic. */
     public boolean isAmple() {
-        return whole.usedBytes() < limitBytes / 4;
+        return whole.usedBytes() < ampleBytes;
     }
 
     void add(Kind kind, Pool pool, long moreBytes) {
@@ -241,6 +265,16 @@ public final class Budget {
     }
 
     private long limitBytes(Kind kind) {
+        long heapBytes = heapLimitBytes(kind);
+        return switch (kind) {
+            case LOOSE_ITEMS, KEPT_TAKES, STATE ->
+                Math.min(heapBytes, pool(kind).usedBytes() + diskBytes);
+            // These are not saved, are small beside the chunks that they stand for, or have a bound for each client.
+            case LOADED_ITEMS, MERGES, CHUNK_LISTS, CLIENTS, TIMEOUTS, REQUESTS, ROUNDS, ENDED -> heapBytes;
+        };
+    }
+
+    private long heapLimitBytes(Kind kind) {
         long othersBytes = borrowedBytes - borrowedBytes(kind, pool(kind));
         long commonBytes = limitBytes / SHARES * COMMON_SHARES;
         return assuredBytes(kind)

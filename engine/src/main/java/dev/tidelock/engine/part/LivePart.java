@@ -61,6 +61,9 @@ public final class LivePart {
     public long keptBytes;
     public long steps;
 
+    /** Of the outcomes that are being written to chunks. */
+    public long sealingBytes;
+
     /** By end, the last record with a change that no coordinator could repeat. */
     private final long[] changedInRecord;
 
@@ -68,6 +71,7 @@ public final class LivePart {
     private final Chore rest;
     private final boolean hasLog;
     private @Nullable Consumer<Effect> tap;
+    private @Nullable SharedTakes sharedTakes;
     private long idleSteps;
     private boolean removed;
 
@@ -114,6 +118,13 @@ public final class LivePart {
 
     public long deployment() {
         return store.part().deployment();
+    }
+
+    public SharedTakes sharedTakes() {
+        if (sharedTakes == null) {
+            sharedTakes = new SharedTakes(store.keptChunks());
+        }
+        return sharedTakes;
     }
 
     /** A neighbour remembers that term of another leader of this part. See {@link Context#passTerm}. */

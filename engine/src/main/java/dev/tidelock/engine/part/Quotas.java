@@ -14,7 +14,7 @@ public final class Quotas {
     private long mostHeldBytes;
 
     /** Returns whether some part may hold that much, so that every part's {@linkplain BacklogQuota#limit quota} must be told. */
-    public boolean setBufferDiskBytes(long bytes) {
+    boolean setBufferDiskBytes(long bytes) {
         bufferDiskBytes = bytes;
         boolean concernsAll = mostHeldBytes >= bytes;
         if (concernsAll) {

@@ -2,6 +2,7 @@ package dev.tidelock.engine.port;
 
 import com.google.common.primitives.Longs;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.part.Account;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.model.End;
@@ -24,6 +25,7 @@ final class KeptOutcomes extends Occupant.Paged {
     private boolean evicted;
     private long valueBytes;
     private long timeoutBytes;
+    private long listBytes;
 
     KeptOutcomes(ClientLane lane) {
         super(lane.part, lane.port.kind() == End.Kind.TAKE ? Budget.Kind.KEPT_TAKES : Budget.Kind.CLIENTS);
@@ -39,8 +41,20 @@ final class KeptOutcomes extends Occupant.Paged {
             lane.part.account.of(Budget.Kind.TIMEOUTS).add(lane.ledger.timeoutBytes() - timeoutBytes);
             timeoutBytes = lane.ledger.timeoutBytes();
         }
+        if (listBytes != lane.ledger.listBytes()) {
+            countList(lane.ledger.listBytes());
+        }
         weigh(lane.ledger.heapBytes() - timeoutBytes);
         watch();
+    }
+
+    private void countList(long bytes) {
+        lists().add(bytes - listBytes);
+        listBytes = bytes;
+    }
+
+    private Account.Use lists() {
+        return lane.part.account.of(Budget.Kind.CHUNK_LISTS);
     }
 
     @Override
@@ -97,7 +111,8 @@ final class KeptOutcomes extends Occupant.Paged {
     private boolean maySeal() {
         return lane.part.isRunning()
                 && !EphemeralNames.isEphemeral(lane)
-                && !lane.part.backlog.isTooMuchForDisk(lane.ledger.sealedBytes())
+                && sealing().hasRoom()
+                && (listBytes == 0 || lists().allows(listBytes))
                 && lane.sessions.stream().noneMatch(PortSession::isCongested);
     }
 
@@ -108,6 +123,7 @@ final class KeptOutcomes extends Occupant.Paged {
     @Override
     public void close() {
         weigh();
+        countList(0);
         super.close();
         lane.part.account.of(Budget.Kind.CLIENTS).add(-laneBytes());
     }

@@ -705,7 +705,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others) {
         forEach(
-                budget.quotas.setBufferDiskBytes(bufferDiskBytes)
+                budget.limitDisk(bufferDiskBytes)
                         ? alive()
                         : aliveOf(new TreeSet<>(Sets.union(budget.quotas.concerned(), others.keySet()))),
                 part -> part.live.backlog.limit(others.get(part.live.deployment())));

@@ -297,6 +297,19 @@ public sealed interface Effect {
     /** A client's oldest {@code count} loose outcomes become this chunk, which each copy writes from its own memory. */
     record SealOutcomes(int end, int lane, int count, Chunk chunk) implements Effect {}
 
+    /**
+     * As {@link SealOutcomes}, but some outcomes refer to their items, so that other clients' can too. It needs level 4.
+     *
+     * @param newItems the one among the references' chunks that the part does not list yet, which each copy also writes from its own memory
+     */
+    record SealShared(
+            int end,
+            int lane,
+            int count,
+            Chunk chunk,
+            List<SealedItems> references,
+            @Nullable Chunk newItems) implements Effect {}
+
     /** Settles a client's next operations with these outcomes, leaving out the first {@code skip}. */
     record AppendOutcomes(int end, int lane, OutcomeChunk outcomes, int skip) implements Effect {
         @Override

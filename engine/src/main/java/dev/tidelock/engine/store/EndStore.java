@@ -23,6 +23,7 @@ public final class EndStore {
     private final SequencedMap<Integer, Ledger> ledgers = new LinkedHashMap<>();
     private final Items items;
     private final Sharing sharing;
+    private final KeptChunks keptChunks;
     private final End.Kind kind;
 
     /** The keyed buffer to which it belongs. */
@@ -43,7 +44,8 @@ public final class EndStore {
     private @Nullable RetiredNames retired;
 
     /** Both ends of a whole buffer are given the same {@code items}. */
-    EndStore(int index, End end, Items items, Sharing sharing) {
+    EndStore(int index, End end, Items items, Sharing sharing, KeptChunks keptChunks) {
+        this.keptChunks = keptChunks;
         this.index = index;
         this.end = end;
         this.kind = end.kind();
@@ -96,7 +98,8 @@ public final class EndStore {
     /** The other side of a buffer's queue, or of a further one. */
     EndStore opposite(int otherIndex, Items queue) {
         End.Kind side = kind == End.Kind.PUSH ? End.Kind.POP : End.Kind.PUSH;
-        return new EndStore(otherIndex, new End(side, end.name() + ":", End.NO_NODE, false, null), queue, sharing);
+        return new EndStore(
+                otherIndex, new End(side, end.name() + ":", End.NO_NODE, false, null), queue, sharing, keptChunks);
     }
 
     public End end() {
@@ -241,12 +244,18 @@ public final class EndStore {
     }
 
     void add(int lane, String client, long done) {
-        checkState(ledgers.put(lane, new Ledger(index, lane, client, done, sharing)) == null, "lane %s is taken", lane);
+        checkState(
+                ledgers.put(lane, new Ledger(index, lane, client, done, sharing, keptChunks)) == null,
+                "lane %s is taken",
+                lane);
         first = ledgers.firstEntry().getValue();
     }
 
     void forget(int lane) {
-        ledgers.remove(lane);
+        Ledger gone = ledgers.remove(lane);
+        if (gone != null) {
+            gone.unlistSealed();
+        }
         generations().forget(lane);
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
     }
@@ -324,6 +333,11 @@ public final class EndStore {
             }
             content = next;
         }
+    }
+
+    /** What its queue takes of the disk in chunks, and a rack's items in snapshots. */
+    public long diskBytes() {
+        return keyed == null ? items.diskBytes() : keyed.diskBytes(items);
     }
 
     /** The sizes of its queue's items, without those that a keyed buffer has done with or holds twice. */

@@ -120,6 +120,9 @@ public final class Format {
     static final int TRIM_STEPS = 210;
     static final int KEEP_STEPS = 211;
 
+    // From level 4 on.
+    static final int SEAL_SHARED = 212;
+
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;
     static final int CONCATENATE = 76;

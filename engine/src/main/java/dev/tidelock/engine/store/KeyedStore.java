@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
+import dev.tidelock.engine.Limits;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.End;
@@ -236,6 +237,12 @@ public final class KeyedStore {
     /** A rack pages no item out, so those in its rows count as its backlog. */
     private long rackBytes() {
         return definition.isRack() ? heapItemBytes : 0;
+    }
+
+    /** A rack that is as short as any buffer's head counts as little. */
+    long diskBytes(Items queue) {
+        return queue.diskBytes()
+                + (queue.equals(outer.getLast().items()) ? Math.max(0, rackBytes() - Limits.MODEST_BYTES) : 0);
     }
 
     long liveBytes(Items queue) {

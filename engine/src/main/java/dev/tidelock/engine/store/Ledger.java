@@ -43,6 +43,7 @@ public final class Ledger {
     private final String client;
     private final Ring<OutcomePage> pages;
     private final Sharing sharing;
+    private final KeptChunks keptChunks;
 
     /** The page of {@link #nextSeq}, if it has been made. */
     private OutcomePage.@Nullable Singles open;
@@ -71,10 +72,11 @@ public final class Ledger {
 
     /** One that is no part of a store. */
     public Ledger(Effect.AddClient client) {
-        this(client.end(), client.lane(), client.name(), client.done(), new Sharing());
+        this(client.end(), client.lane(), client.name(), client.done(), new Sharing(), new KeptChunks());
     }
 
-    Ledger(int end, int lane, String client, long done, Sharing sharing) {
+    Ledger(int end, int lane, String client, long done, Sharing sharing, KeptChunks keptChunks) {
+        this.keptChunks = keptChunks;
         this.sharing = sharing;
         this.end = end;
         this.lane = lane;
@@ -146,9 +148,9 @@ public final class Ledger {
         return done + 1;
     }
 
-    /** What sealing its outcomes has added to the disk. */
-    public long sealedBytes() {
-        return sealed == null ? 0 : sealed.bytes();
+    /** What the list of its sealed outcomes takes of the heap. */
+    public long listBytes() {
+        return sealed == null ? 0 : sealed.heapBytes();
     }
 
     public boolean hasSealed() {
@@ -252,6 +254,17 @@ public final class Ledger {
         sealFrom(done + 1, OutcomeChunk.of(chunk, loose(count)));
     }
 
+    void seal(Effect.SealShared seal) {
+        sealFrom(done + 1, OutcomeChunk.of(seal.chunk(), SealedItems.referTo(seal.references(), loose(seal.count()))));
+    }
+
+    /** Its client is gone. */
+    void unlistSealed() {
+        if (sealed != null) {
+            sealed.unlist();
+        }
+    }
+
     /** They are the oldest loose outcomes, or this ledger is being rebuilt from {@link Effect.Bundle}s and begins after them. */
     void sealFrom(long firstSeq, OutcomeChunk outcomes) {
         long lastSeq = firstSeq + outcomes.count() - 1;
@@ -261,7 +274,7 @@ public final class Ledger {
 
     private SealedOutcomes sealedAfter(long seq) {
         if (sealed == null) {
-            sealed = new SealedOutcomes(end, lane, seq);
+            sealed = new SealedOutcomes(end, lane, seq, keptChunks);
         }
         return sealed;
     }
@@ -395,6 +408,10 @@ public final class Ledger {
             count = (int) Math.min(take.count() - first, queue.stretchEnd(index) - index);
             checkState(count > 0, "the queue lacks item %s", index);
             Items.InChunk sealedAt = queue.inChunk(index);
+            for (int place = 0; place < count && sealedAt == null; place++) {
+                // Snapshots and moves then have it once.
+                queue.at(index + place).markShared();
+            }
             if (sealedAt == null && count >= SHORTEST_RUN) {
                 var run = new Effect.Run(firstStep, count, 1, null, List.of(), ImmutableLongArray.of(), List.of());
                 settle(run, new RunItems(queue.copyOfLoose(index, index + count)));

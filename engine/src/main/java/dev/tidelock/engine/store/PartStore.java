@@ -50,6 +50,7 @@ public final class PartStore {
     private final Sharing ofItems = new Sharing();
     private final Sharing ofOutcomes = new Sharing();
     private final Sharing ofCells = new Sharing();
+    private final KeptChunks keptChunks = new KeptChunks();
     /** Null until it is needed. */
     private @Nullable HistoryStore history;
 
@@ -77,7 +78,7 @@ public final class PartStore {
                 Items items = buffer && !keyedBuffers.containsKey(end.name())
                         ? buffers.computeIfAbsent(end.name(), name -> new Items(sharing))
                         : new Items(sharing);
-                ends.add(new EndStore(ends.size(), end, items, sharing));
+                ends.add(new EndStore(ends.size(), end, items, sharing, keptChunks));
             }
         }
         if (!keyedBuffers.isEmpty()) {
@@ -188,6 +189,10 @@ public final class PartStore {
             case PUT, TAKE -> ofOutcomes;
             case CELL -> ofCells;
         };
+    }
+
+    public KeptChunks keptChunks() {
+        return keptChunks;
     }
 
     /** See {@link Sharing#count}. */
@@ -315,6 +320,8 @@ public final class PartStore {
                 ends.get(skip.end()).ledger(skip.lane()).skipThrough(skip.seq());
             case Effect.SealOutcomes seal ->
                 ends.get(seal.end()).ledger(seal.lane()).seal(seal.count(), seal.chunk());
+            case Effect.SealShared seal ->
+                ends.get(seal.end()).ledger(seal.lane()).seal(seal);
             case Effect.AppendOutcomes run ->
                 ends.get(run.end()).ledger(run.lane()).settle(run);
             case Effect.Await await ->

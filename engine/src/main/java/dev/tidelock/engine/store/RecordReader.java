@@ -127,6 +127,14 @@ public final class RecordReader {
             case Format.TAKE_QUEUED -> new Effect.TakeQueued(end(), small(), number(), end(), number(), small());
             case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
             case Format.SEAL_OUTCOMES -> new Effect.SealOutcomes(end(), small(), small(), chunk());
+            case Format.SEAL_SHARED ->
+                new Effect.SealShared(
+                        end(),
+                        small(),
+                        small(),
+                        chunk(),
+                        list(() -> new SealedItems(small(), small(), chunk(), small())),
+                        small() == 0 ? null : chunk());
             case Format.APPEND_OUTCOMES ->
                 new Effect.AppendOutcomes(
                         end(), small(), new OutcomeChunk(chunk(), small(), in.readBytes(), list(this::chunk)), small());

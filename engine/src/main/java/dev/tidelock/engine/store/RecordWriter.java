@@ -143,6 +143,7 @@ public final class RecordWriter {
                 numbers(Format.SEAL_OUTCOMES, seal.end(), seal.lane(), seal.count());
                 chunk(seal.chunk());
             }
+            case Effect.SealShared seal -> sealShared(seal);
             case Effect.AppendOutcomes(int end, int lane, OutcomeChunk outcomes, int skip) -> {
                 numbers(Format.APPEND_OUTCOMES, end, lane);
                 chunk(outcomes.chunk());
@@ -433,6 +434,21 @@ public final class RecordWriter {
         number(chunks.size());
         for (Chunk chunk : chunks) {
             chunk(chunk);
+        }
+    }
+
+    private void sealShared(Effect.SealShared seal) throws IOException {
+        numbers(Format.SEAL_SHARED, seal.end(), seal.lane(), seal.count());
+        chunk(seal.chunk());
+        numbers(seal.references().size());
+        for (SealedItems run : seal.references()) {
+            numbers(run.first(), run.count());
+            chunk(run.chunk());
+            numbers(run.index());
+        }
+        numbers(seal.newItems() == null ? 0 : 1);
+        if (seal.newItems() != null) {
+            chunk(seal.newItems());
         }
     }
 

@@ -7,14 +7,19 @@ import java.util.TreeMap;
 
 /** The oldest outcomes of one {@link Ledger}, in chunks that follow each other without a gap. */
 final class SealedOutcomes {
+    /** A chunk's name, with its share of the entry that has it. */
+    private static final int LISTING_BYTES = 200;
+
     private final int end;
     private final int lane;
     private final NavigableMap<Long, OutcomeChunk> byLastSeq = new TreeMap<>();
+    private final KeptChunks keptChunks;
     private long done;
-    private long bytes;
+    private long heapBytes;
     private long items;
 
-    SealedOutcomes(int end, int lane, long done) {
+    SealedOutcomes(int end, int lane, long done, KeptChunks keptChunks) {
+        this.keptChunks = keptChunks;
         this.end = end;
         this.lane = lane;
         this.done = done;
@@ -24,9 +29,8 @@ final class SealedOutcomes {
         return done;
     }
 
-    /** Of its own chunks, without those that they refer to. */
-    long bytes() {
-        return bytes;
+    long heapBytes() {
+        return heapBytes;
     }
 
     /** How many of them are completed takes. */
@@ -41,7 +45,8 @@ final class SealedOutcomes {
 
     void add(long lastSeq, OutcomeChunk outcomes) {
         byLastSeq.put(lastSeq, outcomes);
-        bytes += outcomes.chunk().itemBytes();
+        outcomes.chunks().forEach(keptChunks::add);
+        heapBytes += heapBytes(outcomes);
         items += outcomes.itemsFrom(0);
     }
 
@@ -49,9 +54,19 @@ final class SealedOutcomes {
         done = Math.max(done, seq);
         while (!byLastSeq.isEmpty() && byLastSeq.firstKey() <= seq) {
             OutcomeChunk gone = byLastSeq.pollFirstEntry().getValue();
-            bytes -= gone.chunk().itemBytes();
+            gone.chunks().forEach(keptChunks::remove);
+            heapBytes -= heapBytes(gone);
             items -= gone.itemsFrom(0);
         }
+    }
+
+    /** Its chunks count no more. A session that is ending may still read it. */
+    void unlist() {
+        byLastSeq.values().forEach(outcomes -> outcomes.chunks().forEach(keptChunks::remove));
+    }
+
+    private static long heapBytes(OutcomeChunk outcomes) {
+        return LISTING_BYTES * (1L + outcomes.sources().size());
     }
 
     /** This outcome, and the later ones of its chunk. */

@@ -169,6 +169,8 @@ public final class Store {
             sink.save(
                     seal.chunk(),
                     OutcomeFormat.pack(end(seal.end()).ledger(seal.lane()).loose(seal.count())));
+        } else if (effect instanceof Effect.SealShared seal) {
+            save(seal, sink);
         } else if (effect instanceof Effect.NamesRun run && run.rows() != null) {
             sink.save(run.chunk(), List.of(run.rows()));
         } else if (effect instanceof Effect.SealSteps(HistoryBlock block)) {
@@ -182,6 +184,14 @@ public final class Store {
             return;
         }
         apply(effect);
+    }
+
+    private void save(Effect.SealShared seal, ChunkSink sink) {
+        List<Effect> outcomes = List.copyOf(end(seal.end()).ledger(seal.lane()).loose(seal.count()));
+        if (seal.newItems() != null) {
+            sink.save(seal.newItems(), SealedItems.itemsOf(seal.newItems(), seal.references(), outcomes));
+        }
+        sink.save(seal.chunk(), OutcomeFormat.pack(SealedItems.referTo(seal.references(), outcomes)));
     }
 
     private static List<Value> first(Chunk chunk, List<Value> items) {

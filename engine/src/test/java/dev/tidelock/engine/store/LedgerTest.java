@@ -19,7 +19,7 @@ class LedgerTest {
     void itKeepsWhatAMapWouldWhereverItsPagesEnd() {
         Random random = new Random(1);
         for (long done = 0; done < 40; done++) {
-            Ledger ledger = new Ledger(3, 5, "client", done, new Sharing());
+            Ledger ledger = new Ledger(3, 5, "client", done, new Sharing(), new KeptChunks());
             TreeMap<Long, Effect.Use> expected = new TreeMap<>();
             for (int turn = 0; turn < 30; turn++) {
                 for (int left = random.nextInt(40); left > 0; left--) {
@@ -48,10 +48,10 @@ class LedgerTest {
     void runsKeepWhatTheirStepsWouldAndCountEachItemOnce() {
         Random random = new Random(2);
         Sharing sharing = new Sharing();
-        List<Ledger> whole = Stream.generate(() -> new Ledger(3, 5, "client", 0, sharing))
+        List<Ledger> whole = Stream.generate(() -> new Ledger(3, 5, "client", 0, sharing, new KeptChunks()))
                 .limit(4)
                 .toList();
-        List<Ledger> singly = Stream.generate(() -> new Ledger(3, 5, "client", 0, new Sharing()))
+        List<Ledger> singly = Stream.generate(() -> new Ledger(3, 5, "client", 0, new Sharing(), new KeptChunks()))
                 .limit(4)
                 .toList();
         for (int turn = 0; turn < 500; turn++) {
@@ -97,7 +97,7 @@ class LedgerTest {
 
     @Test
     void aWithdrawnRequestsPlaceDoesNotComeBackWithItsRepeat() {
-        Ledger ledger = new Ledger(3, 5, "client", 0, new Sharing());
+        Ledger ledger = new Ledger(3, 5, "client", 0, new Sharing(), new KeptChunks());
         Effect.Await request = new Effect.Await(3, 5, 1, 1, new Effect.Terms(1000, 0, null));
         ledger.save(request);
         ledger.place(new Effect.Since(3, 5, 1, 7, true));

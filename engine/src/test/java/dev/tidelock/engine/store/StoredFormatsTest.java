@@ -30,6 +30,8 @@ class StoredFormatsTest {
     /** A release with a later format adds its sample, which {@link Samples} writes, and raises this. */
     private static final int LAST_RELEASED = 5;
 
+    private static final Chunk CHUNK = ChunkFormat.describe(List.of(), new byte[1]);
+
     static IntStream versions() {
         return IntStream.rangeClosed(1, LAST_RELEASED);
     }
@@ -177,6 +179,8 @@ class StoredFormatsTest {
                                 new Effect.Unsubscribe(1, "audit"),
                                 new Effect.LogTimes(1, LogStore.NEVER, 5),
                                 new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
+                                new Effect.SealShared(1, 2, 9, CHUNK, List.of(new SealedItems(1, 2, CHUNK, 3)), CHUNK),
+                                new Effect.SealShared(1, 2, 9, CHUNK, List.of(), null),
                                 new Effect.SkipTakes(1, 2, 300),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2, 6, false),
                                 new Effect.Retire(1, "import", 7, 6, 1, 6, true),

@@ -320,6 +320,11 @@ public final class Replica implements Group {
     }
 
     @Override
+    public long nextSnapshotBytes() {
+        return setting.nextSnapshotBytes;
+    }
+
+    @Override
     public GroupStatus status() {
         Run present = run;
         Idle reason = idle;

@@ -36,6 +36,9 @@ final class Setting {
 
     volatile long freeBytes = Long.MAX_VALUE;
 
+    /** See {@link dev.tidelock.replication.Group#nextSnapshotBytes}. */
+    volatile long nextSnapshotBytes;
+
     Setting(
             ReplicaEnvironment environment,
             GroupSender groupSender,

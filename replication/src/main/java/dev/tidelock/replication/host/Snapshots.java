@@ -3,6 +3,7 @@ package dev.tidelock.replication.host;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.io.CountingOutputStream;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.raft.Checkpoint;
 import dev.tidelock.replication.raft.Message;
@@ -11,6 +12,7 @@ import dev.tidelock.replication.storage.SnapshotFile;
 import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -26,6 +28,9 @@ final class Snapshots {
     private static final int SOONER_IF_SHORT = 4;
     private static final int SOONER_IF_CRAMPED = 8;
 
+    /** What a snapshot leaves to the log while it is written. */
+    private static final long LEFT_BYTES = 16 << 20;
+
     final SnapshotFetch fetch;
 
     private final Run run;
@@ -40,6 +45,10 @@ final class Snapshots {
     private long deliveredBytes;
     private long replayedIndex = Long.MAX_VALUE;
     private long lastBytes;
+
+    /** The state's size when it was last known, less the {@link #deliveredBytes} of then. */
+    private long sizeOffsetBytes;
+
     private boolean taking;
 
     Snapshots(Run run) {
@@ -54,6 +63,12 @@ final class Snapshots {
     void count(Entry delivered) {
         bytesSinceLast += delivered.weight();
         deliveredBytes += delivered.weight();
+        run.setting.nextSnapshotBytes = sizeOffsetBytes + deliveredBytes;
+    }
+
+    private void noteSize(long stateBytes, long deliveredThen) {
+        sizeOffsetBytes = stateBytes - deliveredThen;
+        run.setting.nextSnapshotBytes = sizeOffsetBytes + deliveredBytes;
     }
 
     long deliveredBytes() {
@@ -108,6 +123,7 @@ final class Snapshots {
         bytesSinceLast = 0;
         Checkpoint checkpoint = run.raft.checkpointAt(index);
         boolean sweeps = hasReplayed(index);
+        long delivered = deliveredBytes;
         run.onMachineStrand(() -> {
             if (!run.setting.machine.canSnapshot()) {
                 run.post(() -> taking = false);
@@ -117,7 +133,7 @@ final class Snapshots {
             StateMachine.Snapshot state = run.setting.machine.snapshot();
             run.offLoop(writer, () -> {
                 try {
-                    save(checkpoint, state);
+                    save(checkpoint, state, delivered);
                     if (shrinksLog) {
                         run.post(run.raft::shrinkLog);
                     }
@@ -153,15 +169,34 @@ final class Snapshots {
         });
     }
 
-    private void save(Checkpoint checkpoint, StateMachine.Snapshot state) throws IOException {
+    private void save(Checkpoint checkpoint, StateMachine.Snapshot state, long delivered) throws IOException {
         if (checkpoint.index() > store.index()) {
             run.chunks.sync();
+            requireRoom(state, delivered);
             long bytes = store.save(checkpoint.index(), checkpoint.toLabel(), state);
             fetch.noteSnapshot(checkpoint.index());
             run.post(() -> {
                 lastBytes = bytes;
+                noteSize(bytes, delivered);
                 run.raft.snapshotSaved(checkpoint);
             });
+        }
+    }
+
+    /** A large snapshot that fills the disk would stop the log, and with it the takes that make the next one smaller. */
+    private void requireRoom(StateMachine.Snapshot state, long delivered) throws IOException {
+        if (run.setting.nextSnapshotBytes <= Math.max(LEFT_BYTES, run.setting.freeBytes - LEFT_BYTES)) {
+            return;
+        }
+        var counter = new CountingOutputStream(OutputStream.nullOutputStream());
+        state.writeTo(counter);
+        long bytes = counter.getCount();
+        run.post(() -> noteSize(bytes, delivered));
+        store.trimSpare(false);
+        long freeBytes = run.setting.environment.disk().freeBytes(run.setting.directory);
+        if (bytes > Math.max(LEFT_BYTES, freeBytes - LEFT_BYTES)) {
+            throw new IOException("it takes %d MiB, and %d MiB are free; take or purge items, or free some space"
+                    .formatted(bytes >> 20, freeBytes >> 20));
         }
     }
 
@@ -178,6 +213,7 @@ final class Snapshots {
                 run.post(() -> {
                     lastBytes = bytes;
                     bytesSinceLast = 0;
+                    noteSize(bytes, deliveredBytes);
                     onLoop.accept(index);
                 });
             }

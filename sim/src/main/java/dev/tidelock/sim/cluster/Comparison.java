@@ -17,6 +17,8 @@ import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Compares a leader's own state, at one point of its log, with what a follower makes of that log. */
 final class Comparison {
@@ -66,6 +68,16 @@ final class Comparison {
     private void compare(List<Shipment> shipments) {
         List<Effect> leader = new ArrayList<>();
         shipments.forEach(shipment -> RecordReader.read(shipment.next(Integer.MAX_VALUE), leader::add));
-        checkState(leader.equals(follower), "a part is %s, but at a follower %s", leader, follower);
+        checkState(byClient(leader).equals(byClient(follower)), "a part is %s, but at a follower %s", leader, follower);
+    }
+
+    /** A shipment has the outcomes of a port's clients side by side. Each client's keep their order, and so does all else. */
+    private static Map<List<Integer>, List<Effect>> byClient(List<Effect> effects) {
+        return effects.stream().collect(Collectors.groupingBy(effect -> switch (effect) {
+            case Effect.Use use -> List.of(use.end(), use.lane());
+            case Effect.TakeSealed take -> List.of(take.end(), take.lane());
+            case Effect.AppendOutcomes run -> List.of(run.end(), run.lane());
+            default -> List.<Integer>of();
+        }));
     }
 }

@@ -21,8 +21,11 @@ public final class DiskSpace implements AutoCloseable {
     /** For what arrives before a leader has heard that the disk is full. */
     private static final long RESERVE_BYTES = 128 << 20;
 
-    /** For its snapshots, and its log while that is kept short. */
+    /** For a small snapshot, and its log while that is kept short. */
     private static final long RESERVE_BYTES_PER_COPY = 64 << 20;
+
+    /** A larger one has its further bytes set aside too. */
+    private static final long SMALL_SNAPSHOT_BYTES = 32 << 20;
 
     /** What a log may take if it is not kept short. */
     private static final long LOG_BYTES_PER_COPY = 320 << 20;
@@ -39,6 +42,7 @@ public final class DiskSpace implements AutoCloseable {
     private final Copies copies;
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile long freeBytes = Long.MAX_VALUE;
+    private volatile long snapshotBytes;
 
     DiskSpace(DataFolder folder, Copies copies) {
         this.folder = folder;
@@ -65,6 +69,9 @@ public final class DiskSpace implements AutoCloseable {
         } catch (IOException e) {
             LOG.debug("Cannot measure the free disk space: {}", e.toString());
         }
+        snapshotBytes = copies.all().stream()
+                .mapToLong(copy -> Math.max(0, copy.group().nextSnapshotBytes() - SMALL_SNAPSHOT_BYTES))
+                .sum();
         boolean isShort = roomBytes() < dataCopies() * LOG_BYTES_PER_COPY;
         copies.all().forEach(copy -> copy.group().setShortOfSpace(isShort, freeBytes));
     }
@@ -74,6 +81,10 @@ public final class DiskSpace implements AutoCloseable {
     }
 
     public long reserveBytes() {
+        return fixedBytes() + snapshotBytes;
+    }
+
+    private long fixedBytes() {
         return RESERVE_BYTES + dataCopies() * RESERVE_BYTES_PER_COPY;
     }
 
@@ -82,10 +93,10 @@ public final class DiskSpace implements AutoCloseable {
         return Math.max(0, freeBytes - reserveBytes());
     }
 
-    /** What one buffer may keep here. Small ones may use half the reserve, since logs alone can swallow what a large one leaves. */
+    /** What one buffer may keep here. Small ones may use half the fixed reserve, since logs alone can swallow what a large one leaves. */
     long mostBufferBytes() {
-        long reserveBytes = reserveBytes();
-        long smallBytes = Math.clamp(freeBytes - reserveBytes / 2, 0, reserveBytes / 2) / SHARES_OF_RESERVE;
+        long halfBytes = fixedBytes() / 2;
+        long smallBytes = Math.clamp(freeBytes - snapshotBytes - halfBytes, 0, halfBytes) / SHARES_OF_RESERVE;
         return LongMath.saturatedAdd(
                 smallBytes, LongMath.saturatedMultiply(BUFFER_BYTES_PER_BYTE_OF_ROOM, roomBytes()));
     }
@@ -97,7 +108,7 @@ public final class DiskSpace implements AutoCloseable {
 
     /** See {@link #hasRoomToFetch}. */
     public long roomToFetch() {
-        return freeBytes - reserveBytes() / 3;
+        return freeBytes - snapshotBytes - fixedBytes() / 3;
     }
 
     private long dataCopies() {
