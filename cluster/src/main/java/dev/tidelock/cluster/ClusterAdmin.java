@@ -20,6 +20,7 @@ import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +85,15 @@ public interface ClusterAdmin {
     Runnable trace(Trace request, Consumer<Trace.Step> listener);
 
     default History.Page history(History request) {
-        return history(request, null);
+        return history(request, null, _ -> {});
     }
 
-    /** Gives the steps that the scope covers, or without one all. */
-    History.Page history(History request, History.@Nullable Scope scope);
+    /**
+     * Gives the steps that the scope covers, or without one all.
+     *
+     * @param hold is told how much of the heap the page and its JSON take, before they do. It may wait or throw.
+     */
+    History.Page history(History request, History.@Nullable Scope scope, LongConsumer hold);
 
     /** Returns when no part has a step from before that time. */
     History.Trimmed trimHistory(History.Trim request);

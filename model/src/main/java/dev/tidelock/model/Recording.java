@@ -41,8 +41,11 @@ public record Recording(long keepMs, @Nullable String key, List<String> resultPo
 
     /** Of a {@link #key}. */
     public static List<KeyPath> paths(@Nullable String key) {
-        return key == null
-                ? List.of()
-                : Splitter.on(',').splitToStream(key).map(KeyPath::of).toList();
+        return key == null ? List.of() : fields(key).stream().map(KeyPath::of).toList();
+    }
+
+    /** Of a {@link #key}, without the spaces around them. */
+    public static List<String> fields(String key) {
+        return Splitter.on(',').trimResults().splitToList(key);
     }
 }

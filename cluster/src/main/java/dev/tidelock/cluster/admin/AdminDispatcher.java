@@ -67,6 +67,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -491,8 +492,8 @@ public final class AdminDispatcher implements ClusterAdmin {
     }
 
     @Override
-    public History.Page history(History request, History.@Nullable Scope scope) {
-        return histories(request.connector()).page(request, scope);
+    public History.Page history(History request, History.@Nullable Scope scope, LongConsumer hold) {
+        return histories(request.connector()).page(request, scope, hold);
     }
 
     @Override

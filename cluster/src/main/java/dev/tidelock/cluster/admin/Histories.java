@@ -14,22 +14,17 @@ import dev.tidelock.cluster.shard.query.HistoryQueries;
 import dev.tidelock.cluster.shard.query.HistoryQueries.Found;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
-import dev.tidelock.engine.Completion;
-import dev.tidelock.engine.HistoryReader.Place;
 import dev.tidelock.engine.Stock;
-import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.TimesOfDay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -48,10 +43,16 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
     private static final Duration RETRY_AFTER = Duration.ofMillis(50);
     private static final int AT_ONCE = 64;
 
-    // Of the values in a page, in the answers that it is chosen from, and in each of those.
-    private static final long PAGE_BYTES = 1L << 20;
-    private static final long ANSWERS_BYTES = 4L << 20;
-    private static final long LEAST_ANSWER_BYTES = 4L << 10;
+    /** The first answers tell how far the page can reach, which spares the later parts most of their reading. */
+    private static final int FIRST_AT_ONCE = 8;
+
+    /** Of the answers that are asked for at once. */
+    private static final long ANSWERS_BYTES = 2L << 20;
+
+    /** An answer is held as bytes and as text, and is then written as JSON. */
+    private static final int COPIES = 4;
+
+    private static final long PAGE_HEAP_BYTES = COPIES * ANSWERS_BYTES;
 
     private record Source(Deployment row, Layout layout, int shard) {
         Queries.PartOf part() {
@@ -59,10 +60,72 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
         }
     }
 
-    private record Held(String connector, HistoryQueries.Step step) {}
+    /** One search of all parts. */
+    private static final class Gathering {
+        final HistoryPage page;
 
-    /** @param scope null for an admin */
-    History.Page page(History request, History.@Nullable Scope scope) {
+        /** By source, without their steps. */
+        final List<Found> answers = new ArrayList<>();
+
+        private final LeaderCalls leaders;
+        private final List<Source> sources;
+        private final HistoryRequest wanted;
+        private final History.@Nullable Scope scope;
+        private final @Nullable String keyFields;
+
+        Gathering(
+                Histories histories,
+                List<Source> sources,
+                HistoryRequest wanted,
+                History.@Nullable Scope scope,
+                @Nullable String keyFields) {
+            this.leaders = histories.leaders;
+            this.sources = sources;
+            this.wanted = wanted;
+            this.scope = scope;
+            this.keyFields = keyFields;
+            page = new HistoryPage(wanted);
+            while (answers.size() < sources.size()) {
+                int count =
+                        Math.min(Math.clamp(answers.size(), FIRST_AT_ONCE, AT_ONCE), sources.size() - answers.size());
+                HistoryRequest narrowed = wanted.upTo(page.lastTime());
+                long bytes = Math.min(HistoryPage.BYTES, ANSWERS_BYTES / count);
+                List<Source> some = sources.subList(answers.size(), answers.size() + count);
+                for (Found found : histories.calls.all(some, source -> ask(source, narrowed, bytes))) {
+                    page.add(answers.size(), sources.get(answers.size()).row.name(), found);
+                    answers.add(found.withoutSteps());
+                }
+            }
+        }
+
+        /** Returns false if the step's part can no longer answer. */
+        boolean fetchWithheld(LongConsumer hold) {
+            HistoryPage.Withheld large = page.awaited();
+            if (large == null) {
+                return true;
+            }
+            hold.accept(PAGE_HEAP_BYTES + COPIES * large.step().bytes());
+            Source source = sources.get(large.source());
+            Found found = ask(source, wanted.only(large.step().place()), Long.MAX_VALUE);
+            page.addAwaited(source.row.name(), found);
+            return found.present();
+        }
+
+        private Found ask(Source source, HistoryRequest request, long bytes) {
+            HistoryQueries.Visible visible = scope == null ? null : visible(scope, source);
+            return leaders.call(
+                    source.shard,
+                    HistoryQueries.SEARCH,
+                    request.search(source.part(), keyFields, visible, bytes),
+                    PATIENCE);
+        }
+    }
+
+    /**
+     * @param scope null for an admin
+     * @param hold is told how much of the heap the page takes, before it does
+     */
+    History.Page page(History request, History.@Nullable Scope scope, LongConsumer hold) {
         HistoryRequest wanted = HistoryRequest.of(request);
         return persist(request.connector(), () -> {
             List<Source> sources = sources(request.connector()).stream()
@@ -71,24 +134,18 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
             if (sources.isEmpty()) {
                 throw notDeployed(request.connector());
             }
-            long bytes = Math.clamp(ANSWERS_BYTES / sources.size(), LEAST_ANSWER_BYTES, PAGE_BYTES);
-            BiFunction<Source, @Nullable String, Found> ask = (source, keyFields) -> leaders.call(
-                    source.shard,
-                    HistoryQueries.SEARCH,
-                    wanted.search(source.part(), keyFields, scope == null ? null : visible(scope, source), bytes),
-                    PATIENCE);
-            List<Found> answers = each(sources, source -> ask.apply(source, null));
-            String keyFields = request.key() == null ? null : latestKeyFields(sources, answers);
-            if (keyFields != null
-                    && answers.stream()
-                            .anyMatch(found -> found.newestTime() > 0 && !keyFields.equals(keyFieldsOf(found)))) {
-                answers = each(sources, source -> ask.apply(source, keyFields));
-            }
-            if (!leftNothing(request.connector(), those(sources, answers, found -> !found.present()))) {
+            hold.accept(PAGE_HEAP_BYTES);
+            Gathering first = new Gathering(this, sources, wanted, scope, null);
+            String keyFields = request.key() == null ? null : latestKeyFields(sources, first.answers);
+            boolean keysDiffer = keyFields != null
+                    && first.answers.stream()
+                            .anyMatch(found -> found.newestTime() > 0 && !keyFields.equals(keyFieldsOf(found)));
+            Gathering all = keysDiffer ? new Gathering(this, sources, wanted, scope, keyFields) : first;
+            if (!leftNothing(request.connector(), those(sources, all.answers, found -> !found.present()))) {
                 return Optional.empty();
             }
-            requireHistory(request, answers);
-            return Optional.of(merge(sources, answers, wanted, request.asText()));
+            requireHistory(request, all.answers);
+            return all.fetchWithheld(hold) ? Optional.of(all.page.show(request.asText())) : Optional.empty();
         });
     }
 
@@ -221,61 +278,5 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
                     ClusterException.Kind.REFUSED,
                     "the history of " + request.connector() + " has no key; deploy it with --history-key FIELD");
         }
-    }
-
-    private static History.Page merge(
-            List<Source> sources, List<Found> answers, HistoryRequest wanted, boolean asText) {
-        Place reached = answers.stream()
-                .map(Found::reached)
-                .filter(Objects::nonNull)
-                .min(Comparator.naturalOrder())
-                .orElse(null);
-        List<Held> all = new ArrayList<>();
-        for (int source = 0; source < sources.size(); source++) {
-            String connector = sources.get(source).row.name();
-            answers.get(source).steps().forEach(step -> all.add(new Held(connector, step)));
-        }
-        all.sort(Comparator.comparing(held -> held.step.place()));
-        List<History.Step> steps = new ArrayList<>();
-        long bytes = 0;
-        for (Held held : all) {
-            if (reached != null && held.step.place().compareTo(reached) > 0) {
-                break;
-            }
-            if (steps.size() == wanted.limit() || bytes >= PAGE_BYTES) {
-                reached = all.get(steps.size() - 1).step.place();
-                break;
-            }
-            steps.add(show(held, asText));
-            bytes += steps.getLast().operations().stream()
-                    .mapToLong(entry -> entry.value().length())
-                    .sum();
-        }
-        long newestTime = answers.stream().mapToLong(Found::newestTime).max().orElse(0);
-        return new History.Page(steps, reached == null ? null : wanted.next(reached, newestTime));
-    }
-
-    private static History.Step show(Held held, boolean asText) {
-        Place place = held.step.place();
-        return new History.Step(
-                Long.toHexString(place.step()),
-                TimesOfDay.format(place.epochMillis()),
-                held.step.entries().stream()
-                        .map(entry -> show(held.connector, entry, asText))
-                        .toList());
-    }
-
-    private static History.Entry show(String connector, HistoryQueries.Entry entry, boolean asText) {
-        boolean aside = entry.kind() == Completion.Kind.ASIDE;
-        Queries.Item value = Objects.requireNonNullElse(entry.value(), new Queries.Item("null", false));
-        return new History.Entry(
-                entry.kind().name().toLowerCase(Locale.ROOT),
-                connector + "/" + (aside ? Connector.DEAD_LETTER : entry.end()),
-                aside ? null : entry.client(),
-                aside ? null : entry.seq(),
-                value.json(asText),
-                aside ? entry.end() : null,
-                value.opaque(),
-                entry.value() == null);
     }
 }

@@ -67,7 +67,15 @@ record HistoryRequest(
     HistoryQueries.Search search(
             Queries.PartOf part, @Nullable String keyFields, HistoryQueries.@Nullable Visible visible, long mostBytes) {
         return new HistoryQueries.Search(
-                part, after, untilTime, keyFields, textKey, numberKey, step, visible, limit, mostBytes);
+                part, after, untilTime, keyFields, textKey, numberKey, step, visible, limit, mostBytes, true);
+    }
+
+    HistoryRequest upTo(long lastTime) {
+        return new HistoryRequest(after, lastTime, textKey, numberKey, step, limit);
+    }
+
+    HistoryRequest only(Place place) {
+        return new HistoryRequest(Place.before(place.time()), place.time(), textKey, numberKey, place.step(), 1);
     }
 
     /** The steps that come after the first page are left out, or a busy connector's pages would never end. */

@@ -29,6 +29,11 @@ public final class WorkPool {
         /** Apart, so that the status never waits for questions about a large connector. */
         STATUS(16 << 10, Duration.ofSeconds(20)),
 
+        // Answers that show items, until they are written. Each waits for questions, here or elsewhere, so it has turns
+        // of its own.
+        HISTORY(0, Duration.ofSeconds(20)),
+        ITEMS(0, Duration.ofSeconds(20)),
+
         SEARCH(0, Duration.ofDays(365));
 
         /** So little never waits, since the number of calls at once bounds it. */
@@ -43,7 +48,7 @@ public final class WorkPool {
 
         /** Other limits bound its size, and a connector that runs must stay usable. So the one whose turn it is goes on. */
         private boolean isNeverRefused() {
-            return this == QUESTION || this == STATUS || this == SEARCH;
+            return this == QUESTION || this == STATUS || this == HISTORY || this == ITEMS || this == SEARCH;
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.rpc;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
 import dev.tidelock.net.Bugs;
@@ -41,12 +42,17 @@ public final class Calls implements AutoCloseable {
     }
 
     public <Q, R> void serve(Method<Q, R> method, Function<Q, R> handler) {
+        serveEncoded(method, request -> Codec.write(handler.apply(request)));
+    }
+
+    /** For a handler that counts its reply's memory, and so has {@link Codec} write it itself. */
+    public <Q, R> void serveEncoded(Method<Q, R> method, Function<Q, ByteString> handler) {
         exchanges.serve(
                 method.name(),
                 (from, request) -> CompletableFuture.supplyAsync(
                         () -> {
                             try {
-                                return Codec.write(handler.apply(Codec.read(request, method.request())));
+                                return handler.apply(Codec.read(request, method.request()));
                             } catch (ClusterException | RejectedExecutionException e) {
                                 throw e;
                             } catch (RuntimeException | Error e) {

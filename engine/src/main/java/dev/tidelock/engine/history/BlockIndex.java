@@ -41,7 +41,7 @@ final class BlockIndex {
         return key == null
                 ? 0
                 : Hashing.murmur3_32_fixed()
-                        .hashString(key, StandardCharsets.UTF_8)
+                        .hashString(String.join(",", Recording.fields(key)), StandardCharsets.UTF_8)
                         .asInt();
     }
 

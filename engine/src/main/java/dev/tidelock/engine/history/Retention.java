@@ -90,6 +90,9 @@ final class Retention {
 
     private void tick() {
         if (part.isGone() || store.isEmpty()) {
+            // Nothing logs the clock from here on, so it must not run: a later leader could not go on from what it
+            // shows.
+            isStarted = false;
             return;
         }
         tick.schedule();

@@ -44,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The administrative methods as JSON in and out, with the right that each needs. Both gRPC and HTTP serve them. */
@@ -57,6 +58,9 @@ public final class AdminApi implements AutoCloseable {
     private static final int CALLS_AT_ONCE = 512;
     private static final int ID_LENGTH = 64;
 
+    /** About the JSON of the most items that one answer shows. */
+    private static final long ITEMS_BYTES = 5 << 20;
+
     private final ClusterAdmin cluster;
     private final Map<String, Method<?>> methods;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -65,7 +69,7 @@ public final class AdminApi implements AutoCloseable {
 
     private record Method<T extends Record>(Class<T> type, Body<T> body) {
         Method(Class<T> type, BiFunction<T, Grants, Object> question) {
-            this(type, (request, grants, _) -> question.apply(request, grants));
+            this(type, (request, grants, _) -> Json.write(question.apply(request, grants)));
         }
 
         ByteString call(ByteString json, AdminCall sent, Grants grants, ClusterAdmin admin, Runnable whenRead) {
@@ -77,12 +81,12 @@ public final class AdminApi implements AutoCloseable {
                 throw Failure.BAD_REQUEST.because(
                         "a call's id and ifVersion have at most " + ID_LENGTH + " characters");
             }
-            return Json.write(body.answer(request, grants, admin.during(call)));
+            return body.answer(request, grants, admin.during(call));
         }
     }
 
     private interface Body<T> {
-        Object answer(T request, Grants grants, ClusterAdmin admin);
+        ByteString answer(T request, Grants grants, ClusterAdmin admin);
     }
 
     public AdminApi(ClusterAdmin cluster) {
@@ -92,17 +96,17 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, ClusterAdmin::undeploy)),
                 Map.entry("purge", onConnector(Purge.class, Purge::connector, ClusterAdmin::purge)),
                 Map.entry(
-                        "dead-list", onConnector(Dead.Listing.class, Dead.Listing::connector, ClusterAdmin::listDead)),
+                        "dead-list", showingItems(Dead.Listing.class, Dead.Listing::connector, ClusterAdmin::listDead)),
                 Map.entry(
                         "dead-retry", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::retryDead)),
-                Map.entry("dead-first", onConnector(Dead.Look.class, Dead.Look::connector, ClusterAdmin::firstItem)),
+                Map.entry("dead-first", showingItems(Dead.Look.class, Dead.Look::connector, ClusterAdmin::firstItem)),
                 Map.entry(
                         "dead-add", onConnector(Dead.Addition.class, Dead.Addition::connector, ClusterAdmin::addDead)),
                 Map.entry("dead-drop", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::dropDead)),
                 Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
-                Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
+                Map.entry("inspect", showingItems(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),
-                Map.entry("history", new Method<>(History.class, this::history)),
+                Map.entry("history", new Method<>(History.class, this::writeHistory)),
                 Map.entry(
                         "history-trim",
                         onConnector(History.Trim.class, History.Trim::connector, ClusterAdmin::trimHistory)),
@@ -213,13 +217,17 @@ public final class AdminApi implements AutoCloseable {
         return new Visibility(grants).of(cluster.status(request, grants::administers));
     }
 
+    private ByteString writeHistory(History request, Grants grants, ClusterAdmin admin) {
+        return LargeAnswers.make(WorkPool.Task.HISTORY, 0, memory -> history(request, grants, admin, memory::resize));
+    }
+
     /** A token for a port sees what its own clients did there, and does not learn which other connectors there are. */
-    private History.Page history(History request, Grants grants) {
+    private static History.Page history(History request, Grants grants, ClusterAdmin admin, LongConsumer hold) {
         if (grants.administers(request.connector())) {
-            return cluster.history(request);
+            return admin.history(request, null, hold);
         }
         try {
-            return cluster.history(request, new History.Scope(grants::allows, grants.listedClients()));
+            return admin.history(request, new History.Scope(grants::allows, grants.listedClients()), hold);
         } catch (ClusterException e) {
             if (e.kind() == ClusterException.Kind.NOT_FOUND) {
                 throw Failure.FORBIDDEN.because("the token has no right on the connector '" + request.connector()
@@ -245,7 +253,15 @@ public final class AdminApi implements AutoCloseable {
             Class<T> type, Function<T, String> connector, BiFunction<ClusterAdmin, T, Object> body) {
         return new Method<>(type, (request, grants, admin) -> {
             requireAdmin(grants, connector.apply(request));
-            return body.apply(admin, request);
+            return Json.write(body.apply(admin, request));
+        });
+    }
+
+    private static <T extends Record> Method<T> showingItems(
+            Class<T> type, Function<T, String> connector, BiFunction<ClusterAdmin, T, Object> body) {
+        return new Method<>(type, (request, grants, admin) -> {
+            requireAdmin(grants, connector.apply(request));
+            return LargeAnswers.make(WorkPool.Task.ITEMS, ITEMS_BYTES, _ -> body.apply(admin, request));
         });
     }
 
@@ -255,7 +271,7 @@ public final class AdminApi implements AutoCloseable {
                 throw Failure.FORBIDDEN.because(
                         "only a token with the admin right '*' may change the servers, revoke tokens, back up or restore");
             }
-            return body.apply(admin, request);
+            return Json.write(body.apply(admin, request));
         });
     }
 

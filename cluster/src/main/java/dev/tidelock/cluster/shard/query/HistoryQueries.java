@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.History;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.engine.Completion;
@@ -14,12 +15,16 @@ import dev.tidelock.engine.HistoryReader.Operation;
 import dev.tidelock.engine.HistoryReader.Place;
 import dev.tidelock.keys.KeyPath;
 import dev.tidelock.model.Recording;
+import dev.tidelock.model.Value;
 import dev.tidelock.model.Wildcard;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryQueries {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** What a search takes of the heap: a block, its steps and an answer. */
+    /** What a search takes of the heap: a usual block, its steps and an answer. */
     private static final long SEARCH_BYTES = 12L << 20;
+
+    /** A block is read and then decoded, while the steps that were found in another are kept. An answer is text, and then JSON. */
+    private static final int COPIES = 3;
 
     /** Of one step's values. A broadcast to many readers has its item once for each. */
     private static final long MOST_STEP_BYTES = 16L << 20;
@@ -37,7 +45,11 @@ public final class HistoryQueries {
     /** See {@link History.Scope}. */
     public record Visible(Set<String> putPorts, Set<String> takePorts, List<String> clients) {}
 
-    /** See {@link HistoryReader.Question}. The key is a string, a number, or either. Without {@code keyFields} it lies at the part's own. */
+    /**
+     * See {@link HistoryReader.Question}. The key is a string, a number, or either. Without {@code keyFields} it lies at the part's own.
+     *
+     * @param withholds whether even the first step is {@link Withheld} if it has over {@code mostBytes}. Release 0.6.0 knows nothing of that.
+     */
     public record Search(
             Queries.PartOf part,
             Place after,
@@ -48,12 +60,25 @@ public final class HistoryQueries {
             @Nullable Long step,
             @Nullable Visible visible,
             int mostSteps,
-            long mostBytes) {}
+            long mostBytes,
+            boolean withholds) {}
 
     /** See {@link Operation}. The value is null if it is {@linkplain History.Entry omitted}. */
     public record Entry(Completion.Kind kind, String end, String client, long seq, Queries.@Nullable Item value) {}
 
-    public record Step(Place place, List<Entry> entries) {}
+    public record Step(Place place, List<Entry> entries) {
+        public long textBytes() {
+            return entries.stream()
+                    .mapToLong(entry -> Queries.BYTES_AROUND_AN_ITEM
+                            + entry.end.length()
+                            + entry.client.length()
+                            + (entry.value == null ? 0 : entry.value.json().length()))
+                    .sum();
+        }
+    }
+
+    /** The step that comes next after an answer, and that would have made it too large. */
+    public record Withheld(Place place, long bytes) {}
 
     /**
      * See {@link HistoryReader.Answer}.
@@ -65,7 +90,12 @@ public final class HistoryQueries {
             List<Step> steps,
             @Nullable Place reached,
             long newestTime,
-            @Nullable Recording settings) {}
+            @Nullable Recording settings,
+            @Nullable Withheld withheld) {
+        public Found withoutSteps() {
+            return new Found(present, List.of(), reached, newestTime, settings, withheld);
+        }
+    }
 
     public record Trim(Queries.PartOf part, long beforeMillis) {}
 
@@ -88,7 +118,11 @@ public final class HistoryQueries {
     }
 
     void serve(Calls calls) {
-        calls.serve(SEARCH, this::search);
+        calls.serveEncoded(SEARCH, search -> {
+            try (WorkPool.Lease memory = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.QUESTION, 0)) {
+                return Codec.write(search(search, memory));
+            }
+        });
         calls.serve(
                 KEEP,
                 keep -> queries.<Boolean>look(
@@ -105,14 +139,14 @@ public final class HistoryQueries {
                                 admin.trimHistory(trim.part().deployment(), trim.beforeMillis(), done::complete)));
     }
 
-    private Found search(Search search) {
+    private Found search(Search search, WorkPool.Lease memory) {
         int shard = search.part().shard();
         Optional<HistoryReader> history = queries.look(
                 search.part(),
                 PATIENCE,
                 (admin, done) -> admin.history(search.part().deployment(), done::complete));
         if (history.isEmpty()) {
-            return new Found(false, List.of(), null, 0, null);
+            return new Found(false, List.of(), null, 0, null, null);
         }
         HistoryReader reader = history.get();
         Recording settings = reader.settings();
@@ -130,18 +164,45 @@ public final class HistoryQueries {
                 filter(search.visible()),
                 search.mostSteps(),
                 search.mostBytes());
-        return MemoryPlan.ofServer().work.run(WorkPool.Task.QUESTION, reader.isEmpty() ? 0 : SEARCH_BYTES, () -> {
-            HistoryReader.Answer answer =
-                    reader.find(question, copies.require(shard).chunks()::readNow);
-            return new Found(
-                    true,
-                    answer.steps().stream()
-                            .map(step -> new Step(step.place(), entries(step.operations())))
-                            .toList(),
-                    answer.reached(),
-                    reader.newestTime(),
-                    settings);
+        long[] heldBytes = {0};
+        LongConsumer hold = bytes -> {
+            heldBytes[0] = Math.max(heldBytes[0], Math.max(SEARCH_BYTES, COPIES * bytes));
+            memory.resize(heldBytes[0]);
+        };
+        if (!reader.isEmpty()) {
+            hold.accept(0);
+        }
+        HistoryReader.Answer answer = reader.find(question, chunk -> {
+            hold.accept(chunk.itemBytes());
+            return copies.require(shard).chunks().readNow(chunk);
         });
+        List<Step> steps = new ArrayList<>();
+        long bytes = 0;
+        for (HistoryReader.Step step : answer.steps()) {
+            long more = bytesOf(step);
+            bytes += more;
+            if (search.withholds() && bytes > search.mostBytes()) {
+                Place place = step.place();
+                Place before = new Place(place.time(), place.step() - 1);
+                return new Found(true, steps, before, reader.newestTime(), settings, new Withheld(place, more));
+            }
+            hold.accept(bytes);
+            steps.add(new Step(step.place(), entries(step.operations())));
+        }
+        return new Found(true, steps, answer.reached(), reader.newestTime(), settings, null);
+    }
+
+    /** As {@link #entries} would have them, but that opaque bytes take a third more. */
+    private static long bytesOf(HistoryReader.Step step) {
+        long valueBytes = 0;
+        long otherBytes = 0;
+        for (Operation operation : step.operations()) {
+            valueBytes += operation.value().size();
+            otherBytes += Queries.BYTES_AROUND_AN_ITEM
+                    + operation.end().length()
+                    + operation.client().length();
+        }
+        return otherBytes + Math.min(valueBytes, MOST_STEP_BYTES);
     }
 
     private static Predicate<Operation> filter(@Nullable Visible visible) {
@@ -159,10 +220,12 @@ public final class HistoryQueries {
 
     private static List<Entry> entries(List<Operation> operations) {
         List<Entry> entries = new ArrayList<>(operations.size());
+        Map<Value, Queries.Item> texts = new IdentityHashMap<>();
         long bytes = 0;
         for (Operation operation : operations) {
             bytes += operation.value().size();
-            Queries.Item value = bytes > MOST_STEP_BYTES ? null : Queries.Item.of(operation.value());
+            Queries.Item value =
+                    bytes > MOST_STEP_BYTES ? null : texts.computeIfAbsent(operation.value(), Queries.Item::of);
             entries.add(new Entry(operation.kind(), operation.end(), operation.client(), operation.seq(), value));
         }
         return entries;
