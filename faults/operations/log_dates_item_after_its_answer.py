@@ -36,7 +36,7 @@ def case() -> Verdict:
         wrong = sum(each > 0 for each in late)
         return (
             not wrong,
-            f"{wrong} of {ARGS.rounds} items are dated after their answer, and {found} seeks to that answer's time gave them",
+            f"{wrong} of {ARGS.rounds} items are dated after their answer, and {found} seeks gave them",
         )
 
 

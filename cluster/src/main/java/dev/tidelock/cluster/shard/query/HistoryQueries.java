@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -220,7 +219,7 @@ public final class HistoryQueries {
 
     private static List<Entry> entries(List<Operation> operations) {
         List<Entry> entries = new ArrayList<>(operations.size());
-        Map<Value, Queries.Item> texts = new IdentityHashMap<>();
+        IdentityHashMap<Value, Queries.Item> texts = new IdentityHashMap<>();
         long bytes = 0;
         for (Operation operation : operations) {
             bytes += operation.value().size();
