@@ -87,7 +87,8 @@ final class Finder {
             unchecked = false;
             unpark();
             place.leave();
-            if (requireNonNull(snapshot).stillAllows(step)) {
+            if (requireNonNull(snapshot).stillAllows(step)
+                    && !view.sleepers.isOvertaken(step, snapshot, allowance.renew(view.size()))) {
                 return true;
             }
             region.context.count(Counter.OUTDATED_SEARCHES);

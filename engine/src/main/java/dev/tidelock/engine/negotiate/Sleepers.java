@@ -88,6 +88,17 @@ final class Sleepers implements Dormitory.Host {
         return !renumbered && !(woken && (!found || seen == null || usesBag(step)));
     }
 
+    /** Whether a step that was found aside gives a bag's item, though an older one may have come to flow since that search began. */
+    boolean isOvertaken(Step step, Snapshot seen, Patience patience) {
+        return dormitory != null
+                && usesBag(step)
+                && dormitory.wakesAny(waiter -> isInBagOf(step, waiter) && passesOver(step, seen, waiter), patience);
+    }
+
+    private boolean isInBagOf(Step step, Waiter waiter) {
+        return step.pick(waiter.lane().end.viewIndex) != null;
+    }
+
     /** Takes in a search that was cut short. */
     void collect(Step step, @Nullable Snapshot seen, Patience patience) {
         var _ = putToSleep(step, seen, patience);

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,7 @@ public final class Dormitory implements Waiter.Listener {
 
     private long searches = 1;
     private boolean isSearchingAside;
+    private Consumer<Waiter> onWake = _ -> {};
 
     public Dormitory(Host host) {
         this.host = host;
@@ -126,6 +128,24 @@ public final class Dormitory implements Waiter.Listener {
 
     /** Wakes the first of those whom the news may concern. What a search aside finds stuck has missed all that happens meanwhile. */
     public void beginSearch(boolean aside, Patience patience) {
+        takeInNews(patience);
+        searches++;
+        isSearchingAside = aside;
+    }
+
+    /** Takes in what has happened since the last search began, and returns whether that has woken such a waiter. */
+    public boolean wakesAny(Predicate<Waiter> wanted, Patience patience) {
+        List<Waiter> woken = new ArrayList<>();
+        onWake = woken::add;
+        try {
+            takeInNews(patience);
+        } finally {
+            onWake = _ -> {};
+        }
+        return woken.stream().anyMatch(wanted);
+    }
+
+    private void takeInNews(Patience patience) {
         effort.begin(patience);
         for (int end = changedEnds.nextSetBit(0); end >= 0; end = changedEnds.nextSetBit(0)) {
             changedEnds.clear(end);
@@ -136,8 +156,6 @@ public final class Dormitory implements Waiter.Listener {
             newItems.clear();
         }
         var _ = advance(_ -> false);
-        searches++;
-        isSearchingAside = aside;
     }
 
     /** The search has proved the waiter stuck. */
@@ -293,6 +311,7 @@ public final class Dormitory implements Waiter.Listener {
             int source = sleeper.waiter.lane().end.viewIndex;
             sleeper.waiter.setAsleep(false);
             host.wake(source);
+            onWake.accept(sleeper.waiter);
             for (Watch watch : watchesOf(source)) {
                 if (watch.key.need() == Stuck.Need.NEW_ITEM && watch.key.source() != source) {
                     Watch.Cursor partners = watch.new Cursor(sleeper.waiter.item(), sleeper.search, searches, effort);

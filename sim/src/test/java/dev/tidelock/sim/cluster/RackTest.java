@@ -112,6 +112,35 @@ final class RackTest {
     }
 
     @Test
+    void aLongSearchGivesNoYoungerItemOnceAnOlderOneCanFlow() {
+        Lockstep cluster = new Lockstep("""
+                (request, berth, truck, booked) {
+                  bag<9>(request, ask) fifo<9>(ask, booked)
+                  pool<"value", "a - b == 0", 9999>(berth, never, ask, b) pool<"value", "true", 9>(truck, never, ask, t)
+                }""", "");
+        Service berths = cluster.open("berth");
+        berths.putAll(IntStream.range(1, 3000).mapToObj(id -> item(id)).toList());
+        cluster.run(500);
+        cluster.host(0).nanosPerReading = 100_000;
+        cluster.open("request").putAll(List.of(item(0), item(2999)));
+        Service booked = cluster.open("booked");
+        booked.takeAll(2);
+        cluster.run(200);
+
+        cluster.host(0).jobsHeld = true;
+        long searches = cluster.count("searches_aside");
+        cluster.open("truck").put(item(1));
+        cluster.run(20);
+        assertThat(cluster.count("searches_aside")).isGreaterThan(searches);
+        berths.put(item(0));
+        cluster.run(20);
+        cluster.host(0).jobsHeld = false;
+        cluster.run(200);
+
+        assertThat(booked.taken).containsExactly(item(0));
+    }
+
+    @Test
     void anIdThatIsHeldIsRefusedUntilItsItemHasLeft() {
         Lockstep cluster = new Lockstep(POOL.formatted("true"), "");
         Service add = cluster.open("add");

@@ -1,0 +1,7 @@
+# After a long search, a bag gives a younger item though an older one can flow
+
+A model that checked a record of 0.6.0 found it. A search went to another thread. Meanwhile a resource came for an older request, and was answered. The stale step then gave the only truck to the younger.
+
+A step that was found aside was checked only against what it uses. The news for the sleepers was not taken in until the next search.
+
+It is now taken in just before such a step fires, and the step is sought again if that wakes an older item of its bag. News that wakes none costs no search. `RackTest` and `long_search_passes_older_request` show it.
