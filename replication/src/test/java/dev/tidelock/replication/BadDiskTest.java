@@ -161,6 +161,20 @@ class BadDiskTest extends ClusterTest {
     }
 
     @Test
+    void emptyCopiesThatWereStartedAmidMovesStopUntilAnOperatorActs() throws IOException {
+        cluster.knownToHaveHadRecords = true;
+        cluster.start("a", "c");
+        var _ = cluster.start("b", List.of("a", "b"));
+        cluster.assertStops(GroupStatus.Stop.DAMAGED);
+        cluster.servers().stream()
+                .map(server -> server.group().forceMembers(TestCluster.ABC))
+                .toList()
+                .forEach(forced -> assertThat(forced).succeedsWithin(PATIENCE));
+        cluster.commit(1);
+        cluster.assertAllAgree();
+    }
+
+    @Test
     void strayFilesOnEveryServerAreLeftAlone() throws IOException {
         cluster.start("a", "b", "c");
         commitSlowly(60);

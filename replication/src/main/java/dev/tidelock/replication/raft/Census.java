@@ -185,6 +185,15 @@ final class Census {
                 && !reaches(requireNonNull(heard.get(self)).history().committed());
     }
 
+    /** Whether records are lost, all logs are empty, and every founder has spoken but some name other members. No further answer can end that. */
+    boolean hasDividedFounders() {
+        return !forced
+                && newest().position().equals(Position.EMPTY)
+                && !answers.values().stream().allMatch(Answer::isIntact)
+                && absent.containsAll(silent(expected))
+                && !silent(expected).containsAll(missing());
+    }
+
     boolean reaches(Position position) {
         return newest().position().reaches(position);
     }

@@ -244,6 +244,8 @@ final class Gate {
             stop = Stop.FORKED;
         } else if (census.waitsInVain()) {
             stop = Stop.BEHIND;
+        } else if (census.hasDividedFounders()) {
+            stop = Stop.DAMAGED;
         } else if (maySpareTheSilent(census)) {
             conclude(census);
         }
