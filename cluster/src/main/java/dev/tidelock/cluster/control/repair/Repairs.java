@@ -68,7 +68,11 @@ public final class Repairs {
         if (roster.hasHeardAll()) {
             writer.update(edit -> RepairPlan.house(edit, roster));
         }
-        writer.committed().dataShards().stream().filter(this::cannotForm).forEach(this::formWithoutTheAbsent);
+        writer.update(edit -> edit.base().dataShards().stream()
+                .filter(shard -> cannotForm(shard) && !isToStartShort(shard))
+                .forEach(shard -> edit.put(shard.movingTo(
+                        shard.copies().stream().filter(roster::usable).toList()))));
+        writer.committed().dataShards().stream().filter(this::isToStartShort).forEach(this::startShort);
         writer.update(edit -> RepairPlan.move(edit, roster));
         Catalog catalog = writer.committed();
         catalog.shards().stream().filter(Shard::moving).forEach(shard -> {
@@ -139,13 +143,27 @@ public final class Repairs {
         return layout != null && layout.shards().contains(shard.id());
     }
 
+    /** A move to only some of its copies, of a shard that has not formed, is the logged intent to start it on those. Any leader carries it out. */
+    private boolean isToStartShort(Shard shard) {
+        Catalog catalog = writer.committed();
+        return shard.moving()
+                && shard.target().size() < shard.copies().size()
+                && shard.copies().containsAll(shard.target())
+                && shard.target().stream().allMatch(roster::usable)
+                // If the absent copy has returned, some of the others may already have been told to go on without it.
+                && (cannotForm(shard)
+                        || (shard.target().size() < catalog.copyCountOf(shard)
+                                && roster.hasHeardAll()
+                                && !roster.wasLed(shard)
+                                && catalog.deployments().on(shard.id()).allMatch(user -> keepsNothingOn(user, shard))));
+    }
+
     /** What {@code recover} does, but with no risk, since no connector has run on the shard. */
-    private void formWithoutTheAbsent(Shard shard) {
-        List<String> survivors = shard.copies().stream().filter(roster::usable).toList();
-        LOG.info("Starting {} on {} alone", Shard.label(shard.id()), survivors);
-        var force = new Regrouping.Force(shard.id(), survivors);
-        calls.all(survivors, server -> calls.call(server, Regrouping.FORCE, force, MOVE_PATIENCE));
-        writer.update(edit -> edit.put(shard.restingOn(survivors)));
+    private void startShort(Shard shard) {
+        LOG.info("Starting {} on {} alone", Shard.label(shard.id()), shard.target());
+        var force = new Regrouping.Force(shard.id(), shard.target());
+        calls.all(shard.target(), server -> calls.call(server, Regrouping.FORCE, force, MOVE_PATIENCE));
+        writer.update(edit -> edit.put(shard.restingOn(shard.target())));
     }
 
     private void carryOut(Shard shard, Regrouping.Move move) {

@@ -3,7 +3,6 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
@@ -207,7 +206,6 @@ class ScenarioTest {
         });
     }
 
-    /** The first check is expected to fail, as the known issues say. The command that `status` names must work. */
     @Test
     void anUnusedShardThatWasStartedWithoutAnAbsentCopyTakesItBack() {
         Scenario.play(stage -> {
@@ -245,9 +243,7 @@ class ScenarioTest {
             List<Status.ShardStatus> waiting = stage.status().require("status").shards().stream()
                     .filter(shard -> shard.waitingFor() != null)
                     .toList();
-            assertThatThrownBy(() -> assertThat(waiting).isEmpty()).hasMessageContaining("`recover`");
-
-            recoverAll(stage);
+            assertThat(waiting).isEmpty();
             var _ = new Healing(stage).run();
         });
     }
