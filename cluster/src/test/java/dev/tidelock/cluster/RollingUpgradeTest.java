@@ -228,7 +228,8 @@ class RollingUpgradeTest {
 
     @Test
     void aNewFormatNeedsANewLevel() {
-        Map<Integer, List<Integer>> formatsByLevel = Map.of(2, List.of(3, 3, 5), 3, List.of(4, 3, 5));
+        Map<Integer, List<Integer>> formatsByLevel =
+                Map.of(2, List.of(3, 3, 5), 3, List.of(4, 3, 5), 4, List.of(4, 3, 5));
         assertThat(List.of(Catalog.FORMAT, Layout.FORMAT, Format.VERSION))
                 .as("see 'Levels of formats' in docs/architecture.md")
                 .isEqualTo(formatsByLevel.get(NOW));

@@ -48,7 +48,7 @@ public final class ForgottenNames {
                 row.stream().filter(not(entry(name)::equals)).toList());
     }
 
-    /** Adds a backup's names to the cluster's own. One that runs in the backup counts as forgotten no longer. */
+    /** Adds a backup's names to the cluster's own. One that runs in the backup, or keeps outcomes there, counts as forgotten no longer. */
     static void restore(Edit edit, Catalog backup) {
         Map<String, Set<String>> rows = new HashMap<>();
         for (Catalog catalog : List.of(edit.base(), backup)) {
@@ -58,7 +58,9 @@ public final class ForgottenNames {
                     .forEach((key, row) ->
                             rows.computeIfAbsent(key, _ -> new TreeSet<>()).addAll(row.value()));
         }
-        backup.connectors()
+        backup.deployments().stream()
+                .filter(row -> !row.isStopped() || !row.keepsNothing())
+                .map(Deployment::name)
                 .forEach(name -> rows.getOrDefault(key(name), new TreeSet<>()).remove(entry(name)));
         rows.forEach((key, entries) -> edit.set(Fact.FORGOTTEN, key, List.copyOf(entries)));
     }

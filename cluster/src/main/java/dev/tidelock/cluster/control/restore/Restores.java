@@ -9,6 +9,7 @@ import dev.tidelock.cluster.catalog.Definitions;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.catalog.ForgottenNames;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.RestoreMark.Stage;
 import dev.tidelock.cluster.catalog.Shard;
@@ -190,6 +191,10 @@ public final class Restores {
             throw Waiting.unavailable("the cluster is still waiting for its servers to join");
         }
         plan.place(edit, MemoryPlan.ofServer().heapBytes());
+        // Only the restore's end brings their outcomes back, and it may be abandoned.
+        target.deployments().stream()
+                .filter(stopped -> !stopped.keepsNothing())
+                .forEach(stopped -> ForgottenNames.add(edit, stopped.name()));
         target.deployments().stream().forEach(stopped -> edit.replace(stopped.erasedAs(edit.version())));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
     }
