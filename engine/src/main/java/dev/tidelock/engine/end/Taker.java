@@ -48,10 +48,20 @@ public abstract class Taker {
         return lane.free();
     }
 
-    /** How many of those no undecided round can have come before. If none, it is woken when there are some. */
+    /** The seq past the takes that wait now. */
+    public final long wantedLimit() {
+        return lane.position() + wanted();
+    }
+
+    /** How many of its takes below that seq wait. */
+    public final long wantedBelow(long limit) {
+        return limit <= lane.position() ? 0 : Math.min(limit - lane.position(), wanted());
+    }
+
+    /** How many of its waiting takes no undecided round can have come before. If none, it is woken when there are some. */
     public final long wantedUpToDate() {
         if (upToDateLimit <= lane.position() && !isCatchingUp) {
-            long limit = lane.position() + wanted();
+            long limit = wantedLimit();
             isCatchingUp = true;
             port.region.whenUpToDate(() -> {
                 isCatchingUp = false;
@@ -59,7 +69,7 @@ public abstract class Taker {
                 wake();
             });
         }
-        return Math.clamp(upToDateLimit - lane.position(), 0, wanted());
+        return wantedBelow(upToDateLimit);
     }
 
     /** Makes a step for each item. The record has their bytes, unless they were {@linkplain Journal#recall recalled}. */

@@ -78,11 +78,12 @@ final class AttemptSearch {
         return true;
     }
 
-    /** @param work the item that gave the attempt */
-    void look(Value work) {
+    /** @param work the item that gave the attempt, if that is still known */
+    void look(@Nullable Value work) {
         if (entrances.isEmpty() || isComplete()) {
             entrances.clear();
-            ask(RetryQuery.newBuilder().setItem(Wire.item(work)).setClear(true));
+            RetryQuery.Builder first = RetryQuery.newBuilder().setClear(true);
+            ask(work == null ? first : first.setItem(Wire.item(work)));
         } else {
             entrances.values().stream()
                     .filter(entrance -> entrance.answer == null)

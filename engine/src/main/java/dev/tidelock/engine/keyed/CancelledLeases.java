@@ -1,27 +1,82 @@
 package dev.tidelock.engine.keyed;
 
-import dev.tidelock.automaton.cel.JobResult;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tidelock.automaton.cel.JobResult.Ticket;
+import dev.tidelock.engine.keyed.Whereabouts.Fate;
+import dev.tidelock.engine.proto.Messages.RetryAnswer;
+import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.engine.store.TableRow;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The tickets of the jobs that were cancelled while they were leased. Each keeps its job's row, without key or items, and with the end of
- * its lease as the time. They stay until then, and the latest ones for as long as there is memory.
+ * The attempts whose jobs were cancelled while they were leased. Each keeps its job's row, without items, and with the end of its lease as the time.
+ *
+ * <p>Its handler may still run, so the row <i>holds</i> its key until the attempt is reported or its lease ends. As for any attempt, that does not
+ * end while it lies in a buffer. The row then loses its key, as all did in 0.6.0. It stays until its time, and the latest ones for as long as there is memory.
  */
 public final class CancelledLeases {
-    /** As the first mark of a row. The third is the ticket's serial, as for a job. */
+    /** As the first mark of a row. The second is 1 while no take has got the attempt. The third is the ticket's serial, as for a job. */
     private static final long CODE = -1;
 
     private static final int KEPT_PAST_LEASE = 1024;
 
-    private final Table table;
-    private final Deque<Long> ids = new ArrayDeque<>(0);
+    private static final class Hold {
+        final Ticket ticket;
+        final String key;
+        long endNanos;
 
-    CancelledLeases(Table table) {
+        /** Null once a worker has got it. */
+        @Nullable
+        AttemptSearch search;
+
+        Hold(Ticket ticket, String key, long endNanos) {
+            this.ticket = ticket;
+            this.key = key;
+            this.endNanos = endNanos;
+        }
+    }
+
+    private final Table table;
+    private final WorkTrail trail;
+    private final long leaseNanos;
+    private final Consumer<String> onRelease;
+
+    /** Of the rows that hold no key. */
+    private final Deque<Long> released = new ArrayDeque<>(0);
+
+    private final Map<Ticket, Hold> holds = new HashMap<>(0);
+    private final Multiset<String> keys = HashMultiset.create(0);
+    private final NavigableSet<Hold> byEnd = new TreeSet<>(
+            Comparator.<Hold>comparingLong(hold -> hold.endNanos).thenComparingLong(hold -> hold.ticket.job()));
+
+    /** Those that a take has got, and whose leases have yet to start afresh. */
+    private final Set<Hold> taken = new LinkedHashSet<>(0);
+
+    /** @param onRelease is told of a key that is no longer held */
+    CancelledLeases(Table table, WorkTrail trail, long leaseNanos, Consumer<String> onRelease) {
         this.table = table;
-        table.store.rows().stream().filter(CancelledLeases::isOne).forEach(row -> ids.add(row.id));
+        this.trail = trail;
+        this.leaseNanos = leaseNanos;
+        this.onRelease = onRelease;
+        table.store.rows().stream().filter(CancelledLeases::isOne).forEach(row -> {
+            if (row.key.isEmpty()) {
+                released.add(row.id);
+            } else {
+                var _ = hold(new Ticket(row.id, row.mark(2)), row.key, row.timeNanos, row.mark(1) == 1);
+            }
+        });
     }
 
     public static boolean isOne(TableRow row) {
@@ -29,29 +84,128 @@ public final class CancelledLeases {
     }
 
     int size() {
-        return ids.size();
+        return released.size() + holds.size();
     }
 
     /** Replaces the job's row. */
-    void add(JobResult.Ticket ticket, long endNanos) {
-        table.put(new TableRow(ticket.job(), "", endNanos, new long[] {CODE, 0, ticket.serial()}, List.of()), 0);
-        ids.add(ticket.job());
+    void add(Ticket ticket, String key, long endNanos, boolean isUnclaimed) {
+        save(hold(ticket, key, endNanos, isUnclaimed), key);
     }
 
-    boolean has(JobResult.Ticket ticket) {
+    boolean has(Ticket ticket) {
         return table.store.rows().has(ticket.job())
                 && isOne(table.row(ticket.job()))
                 && table.row(ticket.job()).mark(2) == ticket.serial();
     }
 
-    /** Returns when it is next needed. */
-    long trim() {
-        while (!ids.isEmpty() && (ids.size() > KEPT_PAST_LEASE || table.isFull())) {
-            long endNanos = table.row(ids.element()).timeNanos;
+    boolean holds(String key) {
+        return !holds.isEmpty() && keys.contains(key);
+    }
+
+    /** Its handler has ended, if it is one of these. */
+    void noteResult(Ticket ticket) {
+        Hold hold = holds.get(ticket);
+        if (hold != null) {
+            release(hold);
+        }
+    }
+
+    /** It writes nothing, and nor does {@link #noteAnswer}. */
+    void noteReport(Ticket ticket, WorkReport report) {
+        Hold hold = holds.get(ticket);
+        if (hold == null || hold.search == null) {
+            return;
+        }
+        boolean isWorkers = report.getKind() == WorkReport.Kind.CONFIRMING_TAKE;
+        if (isWorkers || (report.getKind() == WorkReport.Kind.PLAIN_TAKE && !hold.search.isCopied())) {
+            taken.add(hold);
+        }
+        hold.search.hear(report);
+        hold.search = isWorkers ? null : hold.search;
+    }
+
+    void noteAnswer(Ticket ticket, RetryAnswer answer) {
+        Hold hold = holds.get(ticket);
+        if (hold != null && hold.search != null) {
+            hold.search.hear(answer);
+            if (!mayWait(hold.search)) {
+                setEnd(hold, Math.min(hold.endNanos, table.nowNanos()));
+            }
+        }
+    }
+
+    void saveReports() {
+        taken.forEach(this::renew);
+        taken.clear();
+    }
+
+    /** Ends what is over. Returns when it is next needed. */
+    long advance() {
+        while (!byEnd.isEmpty() && byEnd.first().endNanos <= table.nowNanos()) {
+            Hold hold = byEnd.first();
+            if (hold.search != null && mayWait(hold.search)) {
+                hold.search.look(null);
+            }
+            if (hold.search != null && mayWait(hold.search)) {
+                renew(hold);
+            } else {
+                release(hold);
+            }
+            if (table.isSliceOver()) {
+                return Kind.AT_ONCE;
+            }
+        }
+        return Math.min(trim(), byEnd.isEmpty() ? Kind.NEVER : byEnd.first().endNanos);
+    }
+
+    private static boolean mayWait(AttemptSearch search) {
+        return search.whereabouts().fate(true, true, null) == Fate.OPEN;
+    }
+
+    private Hold hold(Ticket ticket, String key, long endNanos, boolean isUnclaimed) {
+        Hold hold = new Hold(ticket, key, endNanos);
+        hold.search = isUnclaimed ? new AttemptSearch(trail, table.store, ticket) : null;
+        holds.put(ticket, hold);
+        keys.add(key);
+        byEnd.add(hold);
+        return hold;
+    }
+
+    private void renew(Hold hold) {
+        setEnd(hold, table.nowNanos() + leaseNanos);
+        save(hold, hold.key);
+    }
+
+    private void setEnd(Hold hold, long endNanos) {
+        byEnd.remove(hold);
+        hold.endNanos = endNanos;
+        byEnd.add(hold);
+    }
+
+    private void release(Hold hold) {
+        holds.remove(hold.ticket);
+        byEnd.remove(hold);
+        taken.remove(hold);
+        keys.remove(hold.key);
+        released.add(hold.ticket.job());
+        save(hold, "");
+        if (!keys.contains(hold.key)) {
+            onRelease.accept(hold.key);
+        }
+    }
+
+    private void save(Hold hold, String key) {
+        long[] marks = {CODE, hold.search == null ? 0 : 1, hold.ticket.serial()};
+        table.put(new TableRow(hold.ticket.job(), key, hold.endNanos, marks, List.of()), 0);
+    }
+
+    private long trim() {
+        while (!released.isEmpty() && (released.size() > KEPT_PAST_LEASE || table.isFull())) {
+            long endNanos = table.row(released.element()).timeNanos;
             if (endNanos > table.nowNanos()) {
                 return endNanos;
             }
-            table.drop(ids.remove());
+            table.drop(released.remove());
         }
         return Kind.NEVER;
     }

@@ -247,7 +247,7 @@ final class Jobs implements Cancellable {
         queued = table.useQueuesByKey(_ -> {});
         table.store.queues().all().forEach(queue -> refilling.add(queue.key));
         table.cursor = Math.max(table.cursor, inlet.items.start());
-        cancelled = new CancelledLeases(table);
+        cancelled = new CancelledLeases(table, trail, leaseNanos, this::freeKey);
         List<Job> all = rowsOfJobs().map(this::restore).toList();
         all.stream()
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
@@ -266,7 +266,9 @@ final class Jobs implements Cancellable {
             newConfirmingPorts.add(report.getPort());
             return;
         }
-        Job job = holderOf(new JobResult.Ticket(report.getJob(), report.getSerial()));
+        var ticket = new JobResult.Ticket(report.getJob(), report.getSerial());
+        cancelled.noteReport(ticket, report);
+        Job job = holderOf(ticket);
         if (job == null || job.standing == Standing.COUNTED) {
             return;
         }
@@ -300,8 +302,10 @@ final class Jobs implements Cancellable {
 
     @Override
     public void noteAnswer(RetryAnswer answer) {
-        Job job = holderOf(new JobResult.Ticket(
-                answer.getQuery().getJob(), answer.getQuery().getSerial()));
+        var ticket = new JobResult.Ticket(
+                answer.getQuery().getJob(), answer.getQuery().getSerial());
+        cancelled.noteAnswer(ticket, answer);
+        Job job = holderOf(ticket);
         if (job != null && job.search != null && job.standing == Standing.UNCLAIMED) {
             job.search.hear(answer);
             if (fateOf(job) != Fate.OPEN && leased.remove(job)) {
@@ -385,6 +389,7 @@ final class Jobs implements Cancellable {
             due.pauseNanos = 0;
             ready.add(due);
         }
+        long cancelledDueNanos = cancelled.advance();
         refilling.removeIf(this::refill);
         if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
@@ -394,7 +399,7 @@ final class Jobs implements Cancellable {
         boolean watchesLeases = mayEndLeases() && !expiryAwaitsRounds;
         long dueNanos = Math.min(
                 watchesLeases ? leaseEndNanos() : NEVER, postponed.isEmpty() ? NEVER : retryNanos(postponed.element()));
-        dueNanos = Math.min(dueNanos, cancelled.trim());
+        dueNanos = Math.min(dueNanos, cancelledDueNanos);
         boolean looksAgain = releaseIsPaused || !deferred.isEmpty() || (!watchesLeases && awaitsSealing());
         return done ? Math.min(dueNanos, looksAgain ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
     }
@@ -448,7 +453,11 @@ final class Jobs implements Cancellable {
     public List<Value> cancel(TableRow row, List<Value> items) {
         Job job = requireNonNull(unfinished.get(row.id));
         if (leased.remove(job)) {
-            cancelled.add(new JobResult.Ticket(job.id, job.serial), leaseEndNanos(job));
+            cancelled.add(
+                    new JobResult.Ticket(job.id, job.serial),
+                    job.line.key,
+                    table.deadlineNanos(job.time, leaseEndNanos(job)),
+                    job.standing == Standing.UNCLAIMED && (job.search == null || !job.search.isCopied()));
         } else {
             var _ = ready.remove(job) || postponed.remove(job);
             table.drop(job.id);
@@ -588,12 +597,15 @@ final class Jobs implements Cancellable {
                 (long) postponed.size(),
                 "behind an earlier one of their key",
                 table.store.rows().size()
-                        - unfinished.size()
                         - cancelled.size()
                         - leavingBy(OUT).size()
                         - leavingBy(FAILED).size()
                         + table.store.queues().items()
-                        + behindTheirKeys,
+                        - leased.size()
+                        - deferred.size()
+                        - postponed.size()
+                        - offered.size()
+                        - ready.size(),
                 "queued",
                 offered.size() + ready.size() + inlet.items.end() - table.cursor,
                 "waiting at out",
@@ -635,12 +647,29 @@ final class Jobs implements Cancellable {
         return job;
     }
 
-    /** Returns whether it is the first of its key. */
+    /** Returns whether it is the first of its key, and may run. */
     private boolean enlist(Job job) {
         unfinished.put(job.id, job);
         job.line.unfinished.add(job);
         behindTheirKeys += job.line.unfinished.size() > 1 ? 1 : 0;
-        return job.line.unfinished.size() == 1;
+        return job.line.unfinished.size() == 1 && !awaitsCancelled(job);
+    }
+
+    /** Whether a cancelled attempt of its key may still run. A leader of 0.6.0 may have begun it all the same. */
+    private boolean awaitsCancelled(Job job) {
+        return hasNotBegun(job) && cancelled.holds(job.line.key);
+    }
+
+    private static boolean hasNotBegun(Job job) {
+        return job.state == State.WAITING && job.attempts == 0;
+    }
+
+    private void freeKey(String key) {
+        Line line = lines.get(key);
+        Job next = line == null ? null : line.unfinished.peek();
+        if (next != null && hasNotBegun(next)) {
+            ready.add(next);
+        }
     }
 
     /** Returns false if it ran out of time. */
@@ -857,6 +886,9 @@ final class Jobs implements Cancellable {
     private boolean receive(JobResult result, int bytes) {
         Job job = holderOf(result.ticket());
         if (job == null) {
+            if (!result.isRenewal()) {
+                cancelled.noteResult(result.ticket());
+            }
             return true;
         }
         if (deferred.containsKey(job)) {
@@ -895,6 +927,7 @@ final class Jobs implements Cancellable {
             }
         }
         reported.clear();
+        cancelled.saveReports();
     }
 
     private long firstUnsettled() {
@@ -1156,7 +1189,9 @@ final class Jobs implements Cancellable {
         unfinished.remove(line.unfinished.remove().id);
         if (!line.unfinished.isEmpty()) {
             behindTheirKeys--;
-            ready.add(line.unfinished.element());
+            if (!awaitsCancelled(line.unfinished.element())) {
+                ready.add(line.unfinished.element());
+            }
         }
     }
 

@@ -52,13 +52,22 @@ final class Mailbox implements Kind, Dispenser {
     /** The other queues. Their first entries may be due, and are being read. */
     private final Set<KeyQueue> beingRead = new HashSet<>(0);
 
-    /** By their keys, those that are to be woken when their queues have something at hand. Some may have ceased to wait. */
+    /** By their keys, those that have had takes waiting. They are woken when their queues have something at hand. */
     private final Map<String, Taker> waiting = new HashMap<>();
 
     /** Those that are to be woken when the inlet is empty. */
     private final Set<Taker> behindInlet = new LinkedHashSet<>();
 
     private final PromisedItems promised = new PromisedItems();
+
+    /** By the index of an item in the inlet, the seq past the takes of its name that came before it, if any wait. */
+    private final Map<Long, Long> takesBefore = new HashMap<>();
+
+    /** The name that the inlet's first item has found full, while takes that came before it are served. */
+    private @Nullable String makingRoom;
+
+    /** The index of the item that {@link #used} hears of next. The inlet may have later ones of the same round by then. */
+    private long nextArrival;
 
     private int mostWaiting = FEW_TAKERS;
     private boolean hasAdvanced;
@@ -84,11 +93,15 @@ final class Mailbox implements Kind, Dispenser {
     public Supply serve(Taker taker) {
         String key = Keys.quoted(taker.client());
         KeyQueue queue = boxes.of(key);
-        if (inlet.items.size() > 0 && (queue == null || mayOverflow(queue))) {
+        note(key, taker);
+        long wanted = key.equals(makingRoom) && queue != null ? earlierTakes(key, inlet.items.start()) : 0;
+        if (wanted == 0 && inlet.items.size() > 0 && (queue == null || mayOverflow(queue))) {
             behindInlet.add(taker);
             return Supply.COMING;
         }
-        long wanted = queue != null && mayOverflowByRounds(queue) ? taker.wantedUpToDate() : taker.wanted();
+        if (wanted == 0) {
+            wanted = queue != null && mayOverflowByRounds(queue) ? taker.wantedUpToDate() : taker.wanted();
+        }
         if (wanted == 0) {
             return Supply.COMING;
         }
@@ -96,7 +109,6 @@ final class Mailbox implements Kind, Dispenser {
                 ? List.of()
                 : boxes.front(queue, (int) Math.min(wanted, MOST_ITEMS), Math.min(taker.roomBytes(), MOST_BYTES));
         if (queue == null || entries.isEmpty()) {
-            await(key, taker);
             return queue == null ? Supply.NONE : Supply.COMING;
         }
         boxes.recall(queue, entries.size());
@@ -109,10 +121,23 @@ final class Mailbox implements Kind, Dispenser {
     public void expect(int input, Value item, int change) {
         if (change > 0) {
             // One that a new leader finds may be of any age.
-            promised.add(names.of(item), item, hasAdvanced ? table.nowNanos() : Long.MIN_VALUE);
+            String key = names.of(item);
+            promised.add(key, item, hasAdvanced ? table.nowNanos() : Long.MIN_VALUE, hasAdvanced ? takesLimit(key) : 0);
         } else {
             promised.remove(names.of(item), item);
         }
+    }
+
+    @Override
+    public void used(int end, long stepId, @Nullable Value item) {
+        if (end == IN && item != null && !waiting.isEmpty()) {
+            String key = names.of(item);
+            long limit = promised.takesLimit(key, item).orElseGet(() -> takesLimit(key));
+            if (limit > 0) {
+                takesBefore.put(nextArrival, limit);
+            }
+        }
+        nextArrival += end == IN ? 1 : 0;
     }
 
     @Override
@@ -122,7 +147,7 @@ final class Mailbox implements Kind, Dispenser {
             return AT_ONCE;
         }
         long dueNanos = expire();
-        return isBehind() ? Math.min(dueNanos, table.nowNanos() + SEALING_NANOS) : dueNanos;
+        return isBehind() || makingRoom != null ? Math.min(dueNanos, table.nowNanos() + SEALING_NANOS) : dueNanos;
     }
 
     @Override
@@ -178,9 +203,17 @@ final class Mailbox implements Kind, Dispenser {
     private boolean sort() {
         long next = inlet.items.start();
         boolean sliceOver = false;
+        makingRoom = null;
+        nextArrival = inlet.items.end();
         for (Value item; next < inlet.items.end() && !sliceOver && (item = inlet.nearFront(next)) != null; next++) {
             String key = names.of(item);
             KeyQueue queue = boxes.of(key);
+            if (queue != null && queue.size() >= places && earlierTakes(key, next) > 0) {
+                makingRoom = key;
+                wake(key);
+                break;
+            }
+            takesBefore.remove(next);
             inlet.recall(next);
             if (queue != null && queue.size() >= places) {
                 giveUp(item);
@@ -207,6 +240,7 @@ final class Mailbox implements Kind, Dispenser {
             KeyQueue queue = oldestFirst.first();
             long untilNanos = mayOverflowByRounds(queue) ? promised.sinceNanos(queue.key) : table.nowNanos();
             if (mayOverflow(queue)
+                    || isAboutToBeTaken(queue)
                     || dueNanos(queue.leastTag()) > untilNanos
                     || unclaimed.awaitsSealing()
                     || !boxes.reader.isIdleEnough()) {
@@ -279,7 +313,25 @@ final class Mailbox implements Kind, Dispenser {
         return unclaimed.awaitsSealing() || table.queues.getLast().awaitsSealing();
     }
 
-    private void await(String key, Taker taker) {
+    /** The seq past that name's waiting takes, or 0 if it has none. */
+    private long takesLimit(String key) {
+        Taker taker = waiting.get(key);
+        return taker == null || taker.wanted() == 0 ? 0 : taker.wantedLimit();
+    }
+
+    /** How many takes of that name still wait that came before the inlet's item at that index. */
+    private long earlierTakes(String key, long index) {
+        Taker taker = waiting.get(key);
+        return taker == null ? 0 : taker.wantedBelow(takesBefore.getOrDefault(index, 0L));
+    }
+
+    private boolean isAboutToBeTaken(KeyQueue queue) {
+        return takesLimit(queue.key) > 0
+                && !mayOverflowByRounds(queue)
+                && !boxes.front(queue, 1, MOST_BYTES).isEmpty();
+    }
+
+    private void note(String key, Taker taker) {
         waiting.put(key, taker);
         if (waiting.size() > mostWaiting) {
             waiting.values().removeIf(other -> other.wanted() == 0);
@@ -295,7 +347,7 @@ final class Mailbox implements Kind, Dispenser {
     }
 
     private void wake(String key) {
-        Taker taker = waiting.remove(key);
+        Taker taker = waiting.get(key);
         if (taker != null) {
             taker.wake();
         }

@@ -5,15 +5,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** By key, the items that undecided rounds would put into a buffer. Their coordinators may have answered already. */
 final class PromisedItems {
-    private record Promise(Value item, long sinceNanos) {}
+    private record Promise(Value item, long sinceNanos, long takesLimit) {}
 
     private final Map<String, List<Promise>> byKey = new HashMap<>(0);
 
-    void add(String key, Value item, long nowNanos) {
-        byKey.computeIfAbsent(key, _ -> new ArrayList<>(2)).add(new Promise(item, nowNanos));
+    /** @param takesLimit the seq past the takes of that name that wait now */
+    void add(String key, Value item, long nowNanos, long takesLimit) {
+        byKey.computeIfAbsent(key, _ -> new ArrayList<>(2)).add(new Promise(item, nowNanos, takesLimit));
     }
 
     /** Of equal items the latest goes, so that {@link #sinceNanos} is never too late. */
@@ -26,6 +28,14 @@ final class PromisedItems {
                 return;
             }
         }
+    }
+
+    /** Of the oldest promise of that item, if there is one. */
+    OptionalLong takesLimit(String key, Value item) {
+        return byKey.getOrDefault(key, List.of()).stream()
+                .filter(promise -> promise.item.equals(item))
+                .mapToLong(Promise::takesLimit)
+                .findFirst();
     }
 
     int count(String key) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CancelTest {
     private static final String JOBS = "(in, work, result, out, failed, cancel, gone) {"
             + " cancellablejobs<\"value.k\", \"1s\", 2, 9000>(in, w, result, out, failed, cancel, gone) sync(w, work) }";
+    private static final int LEASE_MILLIS = 1000;
     private static final String JOBS_CUT = "w=0 in=1 work=2 result=1 out=2 failed=1 cancel=2 gone=1";
 
     private static Value json(String text) {
@@ -116,6 +118,52 @@ final class CancelTest {
         assertThat(result.hears()).containsExactly("2 refused", "3 completed", "4 completed");
         assertThat(work.taken).hasSize(2);
         assertThat(out.taken).containsExactly(json("{'job':{'k':2,'n':1},'value':1}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "'', false", JOBS_CUT + ", true", JOBS_CUT + ", false"})
+    void theNextJobOfAKeyWaitsForTheCancelledAttempt(String placement, boolean isReported) throws IOException {
+        Lockstep cluster = new Lockstep(JOBS, placement);
+        Service in = cluster.open("in");
+        Service first = cluster.open("work");
+        in.put(item(1, 0));
+        first.take();
+        cluster.run(100);
+        cluster.open("cancel").put(json("1"));
+        cluster.run(100);
+        in.putAll(List.of(item(1, 1), item(2, 2)));
+        cluster.run(100);
+        cluster.restart(cluster.shardOf("in"));
+        Service next = cluster.open("work", "next");
+        next.takeAll(2);
+        cluster.run(300);
+        assertThat(next.taken).singleElement().asString().contains(item(2, 2).toString());
+        Service result = cluster.open("result");
+        result.put(report(next.taken.getFirst(), "'value':0"));
+
+        if (isReported) {
+            result.put(report(first.taken.getFirst(), "'error':0"));
+        }
+        cluster.run(isReported ? 100 : LEASE_MILLIS);
+        assertThat(next.taken).hasSize(2).last().asString().contains(item(1, 1).toString());
+    }
+
+    @Test
+    void alsoWhileThatLiesInABuffer() {
+        Lockstep cluster = new Lockstep(JOBS.replace("sync(w", "fifo<9>(w"), "");
+        Service in = cluster.open("in");
+        in.put(item(1, 0));
+        cluster.run(100);
+        cluster.open("cancel").put(json("1"));
+        cluster.run(100);
+        in.put(item(1, 1));
+        cluster.run(3 * LEASE_MILLIS);
+        Service work = cluster.open("work");
+        work.takeAll(2);
+        cluster.run(LEASE_MILLIS - 100);
+        assertThat(work.taken).hasSize(1);
+        cluster.run(200);
+        assertThat(work.taken).hasSize(2);
     }
 
     @ParameterizedTest

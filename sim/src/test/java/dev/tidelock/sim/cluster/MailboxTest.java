@@ -61,6 +61,23 @@ final class MailboxTest {
         assertThat(unclaimed.taken).containsExactly(item("bob", 3), item("bob", 0), item("bob", 1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=1 far=0 out=0 unclaimed=2"})
+    void aBurstFillsTheTakesThatWaitAndThenThePlaces(String placement) {
+        Lockstep cluster =
+                new Lockstep(mailbox("1h", 2).replace("{ ", "{ sync(in, far) ").replace(">(in,", ">(far,"), placement);
+        Service ann = cluster.open("out", "ann");
+        Service unclaimed = cluster.open("unclaimed");
+        ann.takeAll(50);
+        unclaimed.takeAll(60);
+        cluster.run(50);
+        cluster.open("in").putAll(items("ann", 55));
+        cluster.run(500);
+
+        assertThat(ann.taken).isEqualTo(items("ann", 50));
+        assertThat(unclaimed.taken).isEqualTo(items("ann", 55).subList(52, 55));
+    }
+
     @Test
     void anItemFindsItsNameFullThoughATakeComesBeforeTheDecision() {
         Lockstep cluster = new Lockstep(

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * Adds {@code cancel} and {@code cancelled} to a model, which sees only the entries from 0 on. The others are the pieces that wait at {@code cancelled},
  * counted down from -1. Those take no places. A piece's turn is 1 if more follow.
  *
- * <p>A server refuses a put that would only extend a cancelled job. Here its ticket is a past one, so either way nothing changes.
+ * <p>A server refuses a put that would only extend a cancelled job. Here it passes, and either way nothing changes.
  */
 final class CancellingModel extends KeyedModel {
     private final KeyedModel plain;
@@ -68,7 +68,7 @@ final class CancellingModel extends KeyedModel {
             if (items.isEmpty()) {
                 continue;
             }
-            changes.add(new Change(each.getKey(), null));
+            changes.add(new Change(each.getKey(), plain.cancelled(each.getValue())));
             List<Value> longer = new ArrayList<>(piece);
             longer.addAll(items);
             if (piece.isEmpty() || fits(longer)) {

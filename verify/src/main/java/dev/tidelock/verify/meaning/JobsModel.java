@@ -15,16 +15,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry is a job, whose items are the job itself, its errors and at last its value. A finished job is <i>held back</i> while an earlier
- * one of its key has yet to leave by the other output.
+ * one of its key has yet to leave by the other output. One that is cancelled while it is leased keeps its key, but no place, until its attempt
+ * is reported or its lease ends.
  */
 final class JobsModel extends KeyedModel {
     private static final int RESULT = 1;
     private static final int WORK = 0;
     private static final int OUT = 1;
     private static final int FAILED = 2;
+
+    /** As the turn of a job that is inside. */
+    private static final long CANCELLED = -1;
 
     private static final Value EXPIRED = Value.json("\"lease expired\"");
 
@@ -54,7 +59,8 @@ final class JobsModel extends KeyedModel {
 
     @Override
     public boolean hasRoom(SortedMap<Long, Entry> held, Map<Integer, Value> items) {
-        return !items.containsKey(Primitive.Jobs.IN) || super.hasRoom(held, items);
+        return !items.containsKey(Primitive.Jobs.IN)
+                || held.values().stream().filter(job -> !isCancelled(job)).count() < jobs.capacity();
     }
 
     @Override
@@ -119,7 +125,28 @@ final class JobsModel extends KeyedModel {
 
     @Override
     List<Value> cancellable(Entry job) {
-        return job.isInside() ? List.of(work(job)) : List.of();
+        return job.isInside() && !isCancelled(job) ? List.of(work(job)) : List.of();
+    }
+
+    @Override
+    @Nullable
+    Entry cancelled(Entry job) {
+        return job.ticket() == null
+                ? null
+                : new Entry(job.key(), job.items(), INSIDE, CANCELLED, job.sinceNs(), job.dueNs(), job.ticket());
+    }
+
+    private static boolean isCancelled(Entry job) {
+        return job.turn() == CANCELLED;
+    }
+
+    @Override
+    public List<Change> timeouts(SortedMap<Long, Entry> held, long untilNs) {
+        return super.timeouts(held, untilNs).stream()
+                .map(change ->
+                        isCancelled(requireNonNull(held.get(change.id()))) ? new Change(change.id(), null) : change)
+                .distinct()
+                .toList();
     }
 
     @Override
@@ -161,8 +188,11 @@ final class JobsModel extends KeyedModel {
                 + "}");
     }
 
-    private Entry answered(SortedMap<Long, Entry> held, long id, JsonNode result, long nowNs) {
+    private @Nullable Entry answered(SortedMap<Long, Entry> held, long id, JsonNode result, long nowNs) {
         Entry job = requireNonNull(held.get(id));
+        if (isCancelled(job)) {
+            return result.has("extend") ? job : null;
+        }
         if (result.has("extend")) {
             boolean confirmed =
                     job.retry().confirmed() || !result.path("ticket").asText().endsWith("-0");

@@ -196,6 +196,12 @@ public abstract sealed class KeyedModel
                 : List.of();
     }
 
+    /** What stays of an entry that is cancelled. */
+    @Nullable
+    Entry cancelled(Entry entry) {
+        return null;
+    }
+
     public Optional<Offer> offer(SortedMap<Long, Entry> held, int output) {
         return held.entrySet().stream()
                 .filter(each -> each.getValue().output() == output)
