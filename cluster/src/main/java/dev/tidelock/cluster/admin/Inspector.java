@@ -60,7 +60,7 @@ final class Inspector {
     private final LeaderCalls leaderCalls;
     private final Leaders leaders;
     // A console asks again every second, and a layout's definition never changes.
-    private final Cache<Long, Definition> definitions = CacheBuilder.newBuilder()
+    private final Cache<Key, Definition> definitions = CacheBuilder.newBuilder()
             .maximumSize(4)
             .softValues()
             .ticker(Time.TICKER)
@@ -172,12 +172,16 @@ final class Inspector {
                 unconfirmed);
     }
 
+    /** A restore brings another cluster's ids. */
+    private record Key(long layout, String digest) {}
+
     private Definition definition(Catalog catalog, Layout layout) {
-        Definition known = definitions.getIfPresent(layout.id());
+        var key = new Key(layout.id(), layout.digest());
+        Definition known = definitions.getIfPresent(key);
         for (String server : known == null ? catalog.copies(Shard.CATALOG) : List.<String>of()) {
             try {
                 known = calls.call(server, DEFINITION, layout.id(), PATIENCE);
-                definitions.put(layout.id(), known);
+                definitions.put(key, known);
                 break;
             } catch (ClusterException e) {
                 // The next copy may answer.
