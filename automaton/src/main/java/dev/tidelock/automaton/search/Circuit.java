@@ -50,6 +50,7 @@ public final class Circuit {
     private final @Nullable Object[] behaviour;
     private final BitSet ownState = new BitSet(0);
     private final BitSet pools = new BitSet(0);
+    private final BitSet keyedInputs = new BitSet(0);
 
     public Circuit(List<Fragment> fragments) {
         this(new Wiring(fragments, false));
@@ -105,6 +106,9 @@ public final class Circuit {
         for (int atom = terminals; atom < atoms; atom++) {
             if (behaviour[atom] instanceof RuleTable rules && rules.isPicker) {
                 pools.set(atomOf[writers[nodeOf[firstWire[atom] + Primitive.Pool.HELD]][0]]);
+            } else if (behaviour[atom] instanceof Expression check
+                    && (check.joinKeys() != null || check.poolIds() != null)) {
+                keyedInputs.set(sinkBehind(atom));
             }
         }
     }
@@ -154,6 +158,16 @@ public final class Circuit {
 
     boolean isRack(int atom) {
         return hasRacks && atom < ends && end(atom).isRack();
+    }
+
+    /** The input of the buffer whose items that atom checks. */
+    int sinkBehind(int check) {
+        return atomOf[readers[nodeOf[firstOutput[check]]][0]];
+    }
+
+    /** Whether a step that uses the end thereby shows all that another could find there. Elsewhere that depends on the item. */
+    boolean isShownByUse(int end) {
+        return end(end).kind() != End.Kind.PUT && !isRack(end) && !keyedInputs.get(end);
     }
 
     /** A pool gives an item only when it is asked. */

@@ -369,23 +369,19 @@ final class Flow {
         }
     }
 
-    private int sinkBehind(int check) {
-        return circuit.atomOf[circuit.readers[circuit.nodeOf[circuit.firstOutput[check]]][0]];
-    }
-
     private void requireNewId(int check, Value item) throws ExpressionException {
         Keys ids = circuit.expression(check).poolIds();
         if (ids != null
-                && view.usable(sinkBehind(check))
-                && view.groupRoom(sinkBehind(check), item) == Ends.DUPLICATE) {
-            colouring.reads.add(sinkBehind(check));
+                && view.usable(circuit.sinkBehind(check))
+                && view.groupRoom(circuit.sinkBehind(check), item) == Ends.DUPLICATE) {
+            colouring.reads.add(circuit.sinkBehind(check));
             throw ids.duplicate(item);
         }
     }
 
     /** Gives the item to the join behind that check, unless the step would then open more groups than fit. */
     private void enterJoin(int check, Value item, int origin, int cause) {
-        int sink = sinkBehind(check);
+        int sink = circuit.sinkBehind(check);
         int room = view.usable(sink) ? view.groupRoom(sink, item) : Ends.AMPLE;
         if (room != Ends.AMPLE) {
             Keys keys = Objects.requireNonNull(circuit.expression(check).joinKeys());

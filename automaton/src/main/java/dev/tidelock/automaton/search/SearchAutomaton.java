@@ -515,9 +515,8 @@ final class SearchAutomaton implements Automaton {
         markUsed(step);
         for (int i = 0; i < verdict.reasons.size(); i++) {
             int end = verdict.reasons.get(i);
-            // A use or a partner vouches for all that can be read at any other kind of end.
             boolean put = circuit.end(end).kind() == End.Kind.PUT;
-            if (!changed.contains(end) || put) {
+            if (!changed.contains(end) || !circuit.isShownByUse(end)) {
                 step.relyOn(end, put && maySieve ? sieves().of(end) : null);
             }
         }

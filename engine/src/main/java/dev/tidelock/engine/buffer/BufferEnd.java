@@ -94,6 +94,8 @@ public final class BufferEnd extends OwnEnd {
     /** Null while it is empty. */
     private @Nullable Growth growth;
 
+    private boolean heldStill;
+
     /** See {@link Enclosure}. */
     private boolean enclosed;
 
@@ -185,7 +187,7 @@ public final class BufferEnd extends OwnEnd {
 
     private boolean isReliedOnElsewhere() {
         for (BufferEnd other : affected) {
-            if (other.reasons > 0) {
+            if (other.reasons > 0 || (other.heldStill && !other.region.equals(region))) {
                 return true;
             }
         }
@@ -323,6 +325,12 @@ public final class BufferEnd extends OwnEnd {
         return (awaitsItems() && mayLack())
                 || (half != null && !hasSupply() && (doubtsCredit() || half.questions.mayLackSince(ticket)))
                 || (mayLack() && Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket)));
+    }
+
+    @Override
+    public void holdStill(boolean still) {
+        heldStill = still;
+        Arrays.stream(affecting).filter(other -> !other.region.equals(region)).forEach(BufferEnd::changed);
     }
 
     @Override

@@ -358,6 +358,9 @@ public abstract class LiveEnd {
         return awaitsItems() && !hasSupply();
     }
 
+    /** While this is set, no step of another region changes what the end has. */
+    public void holdStill(boolean still) {}
+
     /** Whether it has no item or place, but may have got one by a step that another shard has already answered. */
     public boolean isLackInDoubt() {
         return false;

@@ -9,11 +9,13 @@ import dev.tidelock.engine.Host;
 import dev.tidelock.engine.end.Allowance;
 import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -51,6 +53,9 @@ final class Finder {
 
     /** A search aside has found no step, nothing has changed since, and the planner has yet to hear of that. */
     private boolean foundNone;
+
+    /** The racks on which an outdated step relied. The next search aside holds them still, or changes could outdate every one. */
+    private List<LiveEnd> restless = List.of();
 
     Finder(Region region, View view, UndecidedTakes undecided) {
         this.undecided = undecided;
@@ -92,6 +97,10 @@ final class Finder {
                 return true;
             }
             region.context.count(Counter.OUTDATED_SEARCHES);
+            restless = IntStream.range(0, step.reasons())
+                    .mapToObj(reason -> view.end(step.reason(reason)))
+                    .filter(end -> end.rackLane() != null)
+                    .toList();
         }
         snapshot = null;
         if (foundNone) {
@@ -155,6 +164,7 @@ final class Finder {
         region.context.count(Counter.SEARCHES_ASIDE);
         Host host = region.context.host;
         view.sleepers.prepareAside(step, allowance.renew(view.size()));
+        restless.forEach(rack -> rack.holdStill(true));
         Snapshot seen = new Snapshot(view);
         Step next = step;
         searchedWithinBytes = region.part.budget.stepBytes();
@@ -197,6 +207,9 @@ final class Finder {
             refuseUndecided();
         }
         region.schedule();
+        // After that, so that the step fires first.
+        restless.forEach(rack -> rack.holdStill(false));
+        restless = List.of();
     }
 
     private void refuseUndecided() {

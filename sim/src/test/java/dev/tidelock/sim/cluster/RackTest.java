@@ -141,6 +141,60 @@ final class RackTest {
     }
 
     @Test
+    void aLongSearchPassesNoHighPutThatANewItemFits() {
+        Lockstep cluster = new Lockstep("""
+                (high, low, berth, truck, booked) {
+                  prioritymerger(high, low, ask) fifo<9>(ask, booked)
+                  pool<"value", "a - b == 0", 9999>(berth, never, ask, b) pool<"value", "true", 9>(truck, never, ask, t)
+                }""", "");
+        Service berths = cluster.open("berth");
+        berths.putAll(IntStream.range(1, 3000).mapToObj(id -> item(id)).toList());
+        cluster.open("truck").put(item(1));
+        Service booked = cluster.open("booked");
+        booked.takeAll(2);
+        cluster.run(500);
+        cluster.host(0).nanosPerReading = 100_000;
+        cluster.open("high").put(item(0));
+        cluster.run(200);
+
+        cluster.host(0).jobsHeld = true;
+        cluster.open("low").put(item(2999));
+        cluster.run(20);
+        berths.put(item(0));
+        cluster.run(20);
+        cluster.host(0).jobsHeld = false;
+        cluster.run(200);
+
+        assertThat(booked.taken).containsExactly(item(0));
+    }
+
+    @Test
+    void aPoolThatKeepsChangingOutdatesNoSearchTwice() {
+        Lockstep cluster =
+                new Lockstep(POOL.formatted("a.id in [b.id]").replace("ask, got) {", "in, got) { lossy(in, ask)"), "");
+        Service add = cluster.open("add");
+        add.putAll(IntStream.range(0, 3000).mapToObj(id -> thing(id, "dry", 1)).toList());
+        cluster.open("got").take();
+        cluster.run(500);
+        cluster.host(0).nanosPerReading = 100_000;
+        cluster.host(0).jobsHeld = true;
+        Service in = cluster.open("in");
+        in.put(thing(-1, "dry", 1));
+
+        for (int id = 3000; id < 3005; id++) {
+            cluster.run(10);
+            add.put(thing(id, "dry", 1));
+            cluster.run(10);
+            cluster.host(0).runJobs();
+        }
+
+        assertThat(in.completions()).isEqualTo(1);
+        cluster.host(0).jobsHeld = false;
+        cluster.run(200);
+        assertThat(add.completions()).isEqualTo(3005);
+    }
+
+    @Test
     void anIdThatIsHeldIsRefusedUntilItsItemHasLeft() {
         Lockstep cluster = new Lockstep(POOL.formatted("true"), "");
         Service add = cluster.open("add");
