@@ -85,10 +85,11 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "renumber", "resume", "seek", "session", "stay", "throwaway", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "completed_through", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "renumber", "resume", "seek", "session", "stay", "throwaway", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    COMPLETED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     CONFIRM_FIELD_NUMBER: _ClassVar[int]
     EPHEMERAL_FIELD_NUMBER: _ClassVar[int]
     FEED_FIELD_NUMBER: _ClassVar[int]
@@ -112,6 +113,7 @@ class Open(_message.Message):
     accepts_feeds: bool
     client: str
     cluster: str
+    completed_through: int
     confirm: bool
     ephemeral: bool
     feed: Feed
@@ -132,15 +134,16 @@ class Open(_message.Message):
     throwaway: bool
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ..., renumber: bool = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ..., renumber: bool = ..., completed_through: _Optional[int] = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "numbering", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "subscribed_at", "subscribes", "withdrawn"]
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "is_stranger", "leader", "next_seq", "numbering", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "subscribed_at", "subscribes", "withdrawn"]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FALLBACKS_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
+    IS_STRANGER_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     NUMBERING_FIELD_NUMBER: _ClassVar[int]
@@ -157,6 +160,7 @@ class Opened(_message.Message):
     fallbacks: _containers.RepeatedScalarFieldContainer[str]
     generation: int
     is_put_port: bool
+    is_stranger: bool
     leader: str
     next_seq: int
     numbering: Numbering
@@ -168,7 +172,7 @@ class Opened(_message.Message):
     subscribed_at: _containers.RepeatedScalarFieldContainer[int]
     subscribes: bool
     withdrawn: bool
-    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ..., subscribes: bool = ..., subscribed_at: _Optional[_Iterable[int]] = ..., numbering: _Optional[_Union[Numbering, str]] = ...) -> None: ...
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ..., offset: _Optional[int] = ..., subscribes: bool = ..., subscribed_at: _Optional[_Iterable[int]] = ..., numbering: _Optional[_Union[Numbering, str]] = ..., is_stranger: bool = ...) -> None: ...
 
 class Partitioning(_message.Message):
     __slots__ = ["by", "count", "epoch", "field", "is_put_port", "numbering"]

@@ -28,7 +28,7 @@ public interface Caller {
     default void hasEarlierNumbers() {}
 
     /** Comes just before {@link #opened}, if a name's first take at the port makes it a subscriber. See {@link Session#subscribe}. */
-    default void subscribes(List<Integer> partitions) {}
+    default void subscribes(boolean already, List<Integer> partitions) {}
 
     /** Answers {@link Session#subscribe}. */
     default void subscribed() {}

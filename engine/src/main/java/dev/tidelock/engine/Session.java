@@ -93,6 +93,15 @@ public interface Session {
     /** Says whose token the session has, before the first request. Its saved requests end with that token. */
     default void authorize(Bearer bearer) {}
 
+    /**
+     * For a stream whose name nobody will resume, in place of {@link #stay}. A {@link #close} may be a proxy's doing, so no step then
+     * relies on the absence of its requests for a lease. They are withdrawn all the same, since a dead client would get items.
+     */
+    default void awaitAfterClose() {}
+
+    /** Fails the session unless that operation is settled, as {@link #done} would, but drops no outcome. */
+    default void requireSettled(long seq) {}
+
     /** Says, before the first take, that its client confirms the retries of jobs that it gets. */
     default void confirmRetries() {}
 

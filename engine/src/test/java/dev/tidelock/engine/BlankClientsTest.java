@@ -23,6 +23,7 @@ class BlankClientsTest {
 
     private final ShardState state = CommittedState.empty(1);
     private final List<Value> taken = new ArrayList<>();
+    private final List<Problem> failures = new ArrayList<>();
     private long term = 1;
     private long nowNanos;
     private Engine engine = state.lead(term, nowNanos);
@@ -54,6 +55,21 @@ class BlankClientsTest {
         failOver();
         run(LONG);
         assertThat(clients()).containsExactly("settled");
+    }
+
+    @Test
+    void aSessionFailsIfThePortLacksAStepThatItHasHeardOf() {
+        open("in", "writer").put(1, Value.NULL, Session.NO_TIMEOUT);
+        run(MOMENT);
+        failOver();
+
+        open("in", "writer").requireSettled(1);
+        run(MOMENT);
+        assertThat(failures).isEmpty();
+
+        open("in", "writer").requireSettled(2);
+        run(MOMENT);
+        assertThat(failures).containsExactly(Problem.CONFLICT);
     }
 
     @Test
@@ -233,6 +249,8 @@ class BlankClientsTest {
         public void doneSaved(long seq) {}
 
         @Override
-        public void failed(Problem problem, String message) {}
+        public void failed(Problem problem, String message) {
+            failures.add(problem);
+        }
     }
 }

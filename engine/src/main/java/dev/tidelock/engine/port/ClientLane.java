@@ -416,6 +416,17 @@ public final class ClientLane extends Lane {
         }
     }
 
+    void requireSettled(PortSession session, long seq) {
+        if (seq >= position() && mayBeSettled(seq)) {
+            onceReleased.add(() -> session.requireSettled(seq));
+        } else if (seq >= position()) {
+            session.failAndDetach(
+                    Problem.CONFLICT,
+                    "the client has heard seq " + seq + " complete, but the port has lost all from seq " + position()
+                            + " on, as after `recover`. Open the name again");
+        }
+    }
+
     /** Drops the kept outcomes up to that one, which is settled. */
     void acknowledge(long seq) {
         if (seq > ledger.done()) {

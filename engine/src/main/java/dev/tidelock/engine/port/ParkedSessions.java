@@ -222,6 +222,16 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void awaitAfterClose() {
+            call(0, Session::awaitAfterClose);
+        }
+
+        @Override
+        public void requireSettled(long seq) {
+            call(0, session -> session.requireSettled(seq));
+        }
+
+        @Override
         public void confirmRetries() {
             call(0, Session::confirmRetries);
         }

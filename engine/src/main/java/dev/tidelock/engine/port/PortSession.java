@@ -82,6 +82,7 @@ public final class PortSession implements Session {
     private boolean pinned;
 
     private boolean stays;
+    private boolean awaitedAfterClose;
 
     /** Whether its client has said that the session's end is its last word. */
     private boolean leaving;
@@ -348,6 +349,13 @@ public final class PortSession implements Session {
     }
 
     @Override
+    public void requireSettled(long seq) {
+        if (lane != null) {
+            lane.requireSettled(this, seq);
+        }
+    }
+
+    @Override
     public void cancel() {
         if (lane != null) {
             lane.timeouts.cancel(this, plainTake, lowestSeq, highestSeq);
@@ -381,6 +389,11 @@ public final class PortSession implements Session {
     @Override
     public void stay() {
         stays = true;
+    }
+
+    @Override
+    public void awaitAfterClose() {
+        awaitedAfterClose = true;
     }
 
     boolean stays() {
@@ -489,12 +502,21 @@ public final class PortSession implements Session {
             return;
         }
         boolean hadPlace = left != null && !left.place.awaitsRepeat();
+        boolean mayReturn = false;
         if (left != null && maySpare) {
+            mayReturn = awaitedAfterClose && highestSeq >= left.position() && left.waiting.count() > 0;
+            if (mayReturn) {
+                left.port.awaited.await(left, highestSeq);
+            }
             // It may have repeated requests that were to stay.
             withdrawAll(left, request -> !request.stays());
             detached = true;
         }
-        disconnect(false);
+        disconnect(mayReturn);
+        if (left != null && mayReturn && left.hasStream()) {
+            // That one may have repeated them already.
+            left.port.awaited.noteWord(left);
+        }
         if (left != null && hadPlace) {
             left.place.giveUp();
         }
@@ -736,6 +758,8 @@ public final class PortSession implements Session {
             boolean earlier = port.store.generations().hasEarlierNumbers(lane.id);
             Cursors cursors = port.cursors();
             List<Integer> subscribedAt = cursors == null ? null : cursors.partitionsOf(lane.ledger.client());
+            boolean subscriber =
+                    cursors != null && cursors.offsetOf(lane.ledger.client()).isPresent();
             teller.accept(listener -> {
                 announced = true;
                 listener.joined(generation);
@@ -746,7 +770,7 @@ public final class PortSession implements Session {
                     listener.hasEarlierNumbers();
                 }
                 if (subscribedAt != null) {
-                    listener.subscribes(subscribedAt);
+                    listener.subscribes(subscriber, subscribedAt);
                 }
                 listener.savedThrough(savedThrough);
                 listener.opened(port.operation(), nextSeq, done);

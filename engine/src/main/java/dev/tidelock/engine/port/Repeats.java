@@ -151,8 +151,8 @@ final class Repeats implements Caller {
     }
 
     @Override
-    public void subscribes(List<Integer> partitions) {
-        pass(listener -> listener.subscribes(partitions));
+    public void subscribes(boolean already, List<Integer> partitions) {
+        pass(listener -> listener.subscribes(already, partitions));
     }
 
     @Override

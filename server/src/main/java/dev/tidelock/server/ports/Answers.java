@@ -64,6 +64,7 @@ final class Answers implements Caller {
     private long doneAwaited;
     private long generation;
     private boolean savesRequests;
+    private boolean isStranger;
     private Numbering numbering = Numbering.PRESENT;
     private @Nullable List<Integer> subscribedAt;
     private boolean opened;
@@ -137,7 +138,8 @@ final class Answers implements Caller {
     }
 
     @Override
-    public void subscribes(List<Integer> partitions) {
+    public void subscribes(boolean already, List<Integer> partitions) {
+        isStranger = !already;
         subscribedAt = partitions;
     }
 
@@ -182,6 +184,7 @@ final class Answers implements Caller {
                         .setSavesRequests(savesRequests)
                         .setNumbering(numbering)
                         .setSubscribes(subscribedAt != null)
+                        .setIsStranger(isStranger)
                         .addAllSubscribedAt(subscribedAt == null ? List.of() : subscribedAt)
                         .setSavedThrough(Math.max(savedAtOpening, nextSeq - 1))
                         .setGeneration(generation));

@@ -62,6 +62,12 @@ record PartitionRoutes(Directory directory) {
                             + (partitioning == null ? "no partitions" : partitioning.inWords())
                             + ", which has ended every generation. Resume the name, and go on from its next seq at each partition");
         }
+        if (!gone
+                && client.open().getPartitionEpoch() != 0
+                && directory.port(client.connector(), client.port()) == null) {
+            // An error would end the library's sessions at the partitions that run. So to it, this one is down.
+            return Failure.UNAVAILABLE.because(client.address() + " is not deployed, though other partitions are");
+        }
         if (!gone || partitioning == null || (isPartition(client) && isLibrary(client.open()))) {
             return null;
         }

@@ -133,13 +133,17 @@ public final class ShardSession {
                                 .openClosed(
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
         if (client.open().getStay()) {
-            tell(Session::stay);
+            tell(stream && client.open().getThrowaway() ? Session::awaitAfterClose : Session::stay);
         }
         if (client.open().getThrowaway()) {
             tell(Session::markThrowaway);
         }
         if (client.open().getConfirm()) {
             tell(Session::confirmRetries);
+        }
+        long completed = client.open().getCompletedThrough();
+        if (completed > 0) {
+            tell(open -> open.requireSettled(completed));
         }
     }
 
