@@ -39,7 +39,11 @@ public final class KeepLedger {
             });
 
             while (true) {
-                if (reader.take() instanceof Outcome.Completed taken) {
+                Outcome outcome = reader.take();
+                if (outcome instanceof Outcome.Refused refused) {
+                    // A subscriber's filter has failed on an item, say.
+                    System.err.println(refused.reason());
+                } else if (outcome instanceof Outcome.Completed taken) {
                     String number = taken.seq() + (taken.partition() == 0 ? "" : "@" + taken.partition());
                     String line = number + "\t" + taken.item().bytes().toString(ISO_8859_1).replace('\n', ' ');
                     // An item that was saved but not yet acknowledged comes again, with the same seq.

@@ -20,7 +20,10 @@ with open(path, "a+b") as ledger, tidelock.connect() as cluster:
     reader = cluster.reader(port, "ledger")
     if any(seq >= reader.partition(index).next_seq_at_open for index, seq in last_seqs.items()):
         sys.exit(f"{path} is ahead of the cluster, whose numbers have begun anew: start a new ledger")
-    for taken in reader:
+    while True:
+        if not isinstance(taken := reader.take(), tidelock.Completed):
+            print(taken.reason, file=sys.stderr)  # A subscriber's filter has failed on an item, say.
+            continue
         number = f"{taken.seq}@{taken.partition}".removesuffix("@0")
         line = b"%s\t%s\n" % (number.encode(), taken.item.data.replace(b"\n", b" "))
         # An item that was saved but not yet acknowledged comes again, with the same seq.

@@ -21,7 +21,13 @@ for (const [index, seq] of lastSeqs) {
     throw new Error(`${path} is ahead of the cluster, whose numbers have begun anew: start a new ledger`);
   }
 }
-for await (const taken of reader) {
+for (;;) {
+  const taken = await reader.take();
+  if (taken.outcome !== "completed") {
+    // A subscriber's filter has failed on an item, say.
+    console.error(taken.reason);
+    continue;
+  }
   const number = taken.partition === 0 ? taken.seq : `${taken.seq}@${taken.partition}`;
   const line = `${number}\t${Buffer.from(taken.item.bytes).toString("latin1").replaceAll("\n", " ")}`;
   // An item that was saved but not yet acknowledged comes again, with the same seq.
