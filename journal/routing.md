@@ -52,7 +52,7 @@ In Java, unnamed writers open on first use. In Python and TypeScript they do not
 ## What cannot be had
 
 **A take at every partition, and no surplus.** A reader has one caller, and takes waiting at A and B. An item comes to each at the same moment. No step spans two partitions, so neither knows of the other's, and both complete.
-If the reader then stops, and has no name to come back under, one acknowledged item has reached nobody. So it may wait at only one, and a `lossy` at the other finds no take, as promised.
+If the reader then stops, and has no name to come back under, one acknowledged item has reached nobody. So it may wait at only one. That is no excuse for a `lossy` at the other: [such a reader is now rejected there](standing-takes.md).
 For the same reason a timeout's verdict asks the partitions one after another. At 1,024, on a busy machine, a take with a timeout of 0.2 s took 4 s in TypeScript and 14 s in Python.
 
 **A new subscriber that misses nothing, and waits for no partition.** A name takes its first item at A, while B is cut off from it and from all other servers, but not from its own writers. B cannot tell this run from one in which no such name exists.

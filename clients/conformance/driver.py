@@ -13,7 +13,9 @@ It has `partition` unless that is 0.
     abandon {session}: stops waiting for a take, as its language allows; a promise of TypeScript cannot be given up
     kept {session}: lists a writer's kept outcomes
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
-    seek {port, client, to, where?}: lists the `offset` in each partition; forget {port, client}
+    seek {port, client, to, where?}: lists the `offset` in each partition; forget {port, client}: gives `known`
+    caller {session, ask, reply, client}; ask {session, value, timeoutMs?}: starts a call, whose outcome is its `reply`
+    openEach {port, client, partitions}: opens a reader for each of those, all at once, and lists their partitions
     receipt {session}: waits for it, and gives `saved`
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}
     flood {session, values, count}, drain {session, values, count}, clock: for timing; the values come in turn
@@ -82,9 +84,10 @@ class Rejected(Exception):
 
 
 class Driver:
-    def __init__(self, language: str) -> None:
+    def __init__(self, language: str, stderr: int | None = None) -> None:
         self.language = language
-        self._process = subprocess.Popen(DRIVERS[language], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        pipe = subprocess.PIPE
+        self._process = subprocess.Popen(DRIVERS[language], stdin=pipe, stdout=pipe, stderr=stderr)
         self._sessions = 0
 
     def call(self, do: str, **fields: object) -> Any:
@@ -116,6 +119,9 @@ class Driver:
     def reader(self, port: str, **options: object) -> "Session":
         return self._open("reader", port, options)
 
+    def caller(self, ask: str, reply: str, client: str) -> "Session":
+        return Session(self, client, self.call("caller", session=client, ask=ask, reply=reply, client=client))
+
     @contextmanager
     def hung(self) -> Iterator[None]:
         self._process.send_signal(signal.SIGSTOP)
@@ -128,13 +134,14 @@ class Driver:
         self._process.kill()
         self._process.communicate()
 
-    def stop(self) -> None:
-        """A client that has been closed must let its process end."""
+    def stop(self) -> str:
+        """A client that has been closed must let its process end. Returns its stderr, if that was piped."""
         try:
-            self._process.communicate(timeout=PATIENCE_SECONDS)
+            _, said = self._process.communicate(timeout=PATIENCE_SECONDS)
         finally:
             self._process.kill()
         assert self._process.returncode == 0, f"the {self.language} driver ended with {self._process.returncode}"
+        return (said or b"").decode()
 
     def _open(self, kind: str, port: str, options: Json) -> "Session":
         self._sessions += 1

@@ -60,7 +60,7 @@ class Case(unittest.TestCase):
         """`serve` plays the server's side of each stream. Returns the port."""
         session = grpc.stream_stream_rpc_method_handler(serve, wire.Request.FromString, wire.Response.SerializeToString)
         ports = grpc.method_handlers_generic_handler("tidelock.v1.Ports", {"Session": session})
-        server = grpc.server(ThreadPoolExecutor(), [ports])
+        server = grpc.server(ThreadPoolExecutor(32), [ports])
         port: int = server.add_insecure_port("127.0.0.1:0")
         server.start()
         self.addCleanup(server.stop, None)

@@ -59,4 +59,10 @@ class Subscribers(Case):
                 driver.call("seek", to="oldest", where="value.key >= 18", **name)
                 taken = _items(driver.reader(**name).call("consume", count=2))
                 self.assertCountEqual([value["key"] for _, value in taken], [18, 19])
-                driver.call("forget", **name)
+                self.assertEqual(driver.call("forget", **name), {"known": True})
+                self.assertEqual(driver.call("forget", **name), {"known": False})
+                # A subscriber that has taken nothing.
+                driver.call("seek", to="newest", **name)
+                self.assertEqual(driver.call("forget", **name), {"known": True})
+        with self.assertRaisesRegex(ChildProcessError, "nothing to forget"):
+            self.cluster.run("forget", "topics/out", "--client=misspelt")

@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 from cluster import Cluster, wait_until
@@ -91,6 +92,20 @@ class Waiting(unittest.TestCase):
                 kept = self.cluster.call("resume", port=f"taps/out[{lane}]", client="monitor", peek=True)["kept"]
                 self.assertEqual([outcome["value"] for outcome in kept], ["after the reset", "after the death"])
 
+    def test_a_reset_costs_a_reader_without_a_name_no_item(self) -> None:
+        relays, readers = self._open_behind_relays()
+        for lane, reader in readers.items():
+            with self.subTest(reader.driver.language), ThreadPoolExecutor() as threads:
+                reader.call("takes", count=1)
+                reader.call("receipt")
+                relays[lane].reset()
+                wait_until("the take is withdrawn", lambda: not self._waits(f"out[{lane}]"))
+                put = threads.submit(self.cluster.call, "put", port=f"taps/in[{lane}]", client="w", seq=1, value=1)
+                wait_until("the put has come", lambda: put.done() or self._waits(f"in[{lane}]"))
+                self.assertFalse(put.done())
+                relays[lane].cut = False
+                self.assertEqual(reader.driver.call("outcomes")[0]["value"], as_json(1))
+
     def test_giving_up_a_silent_socket_withdraws_nothing_and_dying_without_a_name_does(self) -> None:
         relays, readers = self._open_behind_relays()
         for reader in readers.values():
@@ -121,6 +136,10 @@ class Waiting(unittest.TestCase):
             self.cluster.connect(driver, cluster=f"127.0.0.1:{listener.getsockname()[1]}")
             readers[lane] = driver.reader(f"taps/out[{lane}]", **options)
         return relays, readers
+
+    def _waits(self, name: str) -> bool:
+        ports = self.cluster.call("inspect", connector="taps")["ports"]
+        return any(client["waiting"] for port in ports if port["name"] == name for client in port["clients"])
 
     def _waiting(self) -> int:
         ports = json.loads(self.cluster.run("inspect", "taps", "--json"))["ports"]

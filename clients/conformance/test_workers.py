@@ -5,6 +5,7 @@ end of their input they close the connection.
 A job tells its handler what to do: wait for the file `awaits`, or in attempt 3 for `lastAwaits`; keep
 the language's one thread or lock for `hogsMs`; end the process if it `kills`; throw in its first `failures` attempts,
 with `retryMs` if it has that; and return a string of so many `letters`, or the JSON `text`, or else the attempt.
+If it is `unprintable`, so is what the handler throws. With TOKEN_BY_FUNCTION set, a function gives that as the token.
 """
 
 import itertools

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidelock.client.Callback;
+import dev.tidelock.client.Caller;
 import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.NoReplyException;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortReader;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -48,6 +51,7 @@ public final class Driver {
     }
 
     private final Map<String, PortSession> sessions = new HashMap<>();
+    private final Map<String, Caller> callers = new HashMap<>();
     private final Map<PortReader, BlockingQueue<Object>> inboxes = new HashMap<>();
     private final List<CompletableFuture<Object>> started = new ArrayList<>();
     private Tidelock cluster = Tidelock.connect(ClusterOptions.DEFAULT_ADDRESS);
@@ -84,8 +88,16 @@ public final class Driver {
                     .stream()
                     .map(position -> Map.of("offset", position.offset()))
                     .toList();
-            case "forget" -> cluster.forget(command.get("port").asText(), command.get("client").asText());
+            case "forget" -> reply =
+                    Map.of("known", cluster.forget(command.get("port").asText(), command.get("client").asText()));
             case "open" -> reply = open(command);
+            case "openEach" -> reply = openEach(command);
+            case "caller" -> callers.put(
+                    command.get("session").asText(),
+                    cluster.caller(command.get("ask").asText(), command.get("reply").asText(), command.get("client").asText()));
+            case "ask" -> started.add(callers.get(command.get("session").asText())
+                    .callAsync(payload(command.get("value")), timeout)
+                    .handle((item, error) -> error == null ? Map.of("reply", item.text()) : failure(error)));
             case "put" -> reply = describe(((PortWriter) session).put(payload(command.get("value")), timeout));
             case "take" -> reply = describe(((PortReader) session).take(timeout));
             case "where" -> reply = Map.of("partition", ((PortWriter) session).partitionOf(payload(command.get("value"))));
@@ -179,6 +191,15 @@ public final class Driver {
                 "nextSeq", session.nextSeq(),
                 "doneAtOpen", session.doneAtOpen(),
                 "nextSeqAtOpen", session.nextSeqAtOpen());
+    }
+
+    private Object openEach(JsonNode command) {
+        SessionOptions named = SessionOptions.named(command.get("client").asText());
+        List<CompletableFuture<PortReader>> openings = command.get("partitions")
+                .valueStream()
+                .map(index -> cluster.readerAsync(command.get("port").asText(), named.inPartitions(Set.of(index.asInt()))))
+                .toList();
+        return openings.stream().map(opening -> opening.join().partitionIndexes()).toList();
     }
 
     private void submit(PortWriter writer, Payload value) {
@@ -276,6 +297,7 @@ public final class Driver {
     private static Object failure(Throwable thrown) {
         Throwable error = thrown instanceof CompletionException ? thrown.getCause() : thrown;
         String code = error instanceof TidelockException known ? known.code().name() : "ARGUMENT";
+        code = error instanceof NoReplyException ? "NO_REPLY" : code;
         return Map.of("error", code, "message", String.valueOf(error.getMessage()));
     }
 }

@@ -1,5 +1,6 @@
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Job;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.RetryLater;
@@ -17,10 +18,21 @@ import java.util.concurrent.CompletableFuture;
 public final class RunWorker {
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    private static final class Unprintable extends IOException {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public String getMessage() {
+            throw new UnsupportedOperationException();
+        }
+    }
+
     private RunWorker() {}
 
     public static void main(String[] args) {
-        try (Tidelock cluster = Tidelock.connect()) {
+        String token = System.getenv("TOKEN_BY_FUNCTION");
+        ClusterOptions options = ClusterOptions.fromEnvironment();
+        try (Tidelock cluster = Tidelock.connect(token == null ? options : options.withTokenSupplier(() -> token))) {
             Worker worker = cluster.worker(args[0], args[1], Integer.parseInt(args[2]), RunWorker::handle);
             CompletableFuture.supplyAsync(new Scanner(System.in)::hasNext).thenRun(cluster::close);
             worker.await();
@@ -41,10 +53,13 @@ public final class RunWorker {
         }
         long endNanos = System.nanoTime() + orders.path("hogsMs").asLong() * 1_000_000;
         while (System.nanoTime() < endNanos) {
-            Thread.onSpinWait();
+            Thread.sleep(1);
         }
         if (orders.has("kills")) {
             Runtime.getRuntime().halt(1);
+        }
+        if (orders.has("unprintable")) {
+            throw new Unprintable();
         }
         if (job.attempt() <= orders.path("failures").asInt()) {
             String message = "attempt \"" + job.attempt() + "\" på kaj";

@@ -3,8 +3,8 @@
 import assert from "node:assert";
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import type { Outcome, Reader, SessionOptions, Taken, Tidelock, Writer } from "tidelock";
-import { connect, Payload, TidelockError } from "tidelock";
+import type { Caller, Outcome, Reader, SessionOptions, Taken, Tidelock, Writer } from "tidelock";
+import { connect, NoReplyError, Payload, TidelockError } from "tidelock";
 
 type Value = { json: string } | { hex: string };
 
@@ -18,6 +18,8 @@ interface Command extends SessionOptions {
   session: string;
   kind: "writer" | "reader";
   port: string;
+  ask: string;
+  reply: string;
   value: Value;
   values: Value[];
   to: "oldest" | "newest" | number;
@@ -29,6 +31,7 @@ interface Command extends SessionOptions {
 
 let cluster: Tidelock | undefined;
 const sessions = new Map<string, Writer | Reader>();
+const callers = new Map<string, Caller>();
 const started: Promise<object>[] = [];
 
 const writer = (command: Command): Writer => sessions.get(command.session) as Writer;
@@ -52,6 +55,7 @@ function describe(outcome: Outcome | Taken): object {
 
 function failure(error: unknown): object {
   if (error instanceof RangeError) return { error: "ARGUMENT", message: error.message };
+  if (error instanceof NoReplyError) return { error: "NO_REPLY", message: error.message };
   if (error instanceof TidelockError) return { error: error.code, message: error.message };
   throw error;
 }
@@ -80,7 +84,7 @@ const commands: Record<string, (command: Command) => unknown> = {
     return positions.map(({ offset }) => ({ offset }));
   },
   async forget(command) {
-    await cluster?.forget(command.port, command.client ?? "");
+    return { known: await cluster?.forget(command.port, command.client ?? "") };
   },
   async open(command) {
     assert(cluster);
@@ -89,6 +93,19 @@ const commands: Record<string, (command: Command) => unknown> = {
     if (session.partitionIndexes.length > 1) return { client: session.client };
     const { client, nextSeq, doneAtOpen, nextSeqAtOpen } = session;
     return { client, nextSeq, doneAtOpen, nextSeqAtOpen };
+  },
+  openEach({ port, client, partitions = [] }) {
+    const open = async (index: number) =>
+      (await cluster?.reader(port, { client, partitions: [index] }))?.partitionIndexes;
+    return Promise.all(partitions.map(open));
+  },
+  async caller({ session, ask, reply, client = "" }) {
+    assert(cluster);
+    callers.set(session, await cluster.caller(ask, reply, client));
+  },
+  ask(command) {
+    const reply = (callers.get(command.session) as Caller).call(toValue(command.value), command);
+    started.push(reply.then((item) => ({ reply: item.text() }), failure));
   },
   put: async (command) => describe(await writer(command).put(toValue(command.value), command)),
   take: async (command) => describe(await reader(command).take(command)),

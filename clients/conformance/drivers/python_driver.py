@@ -9,13 +9,14 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import cycle, islice
 from pathlib import Path
 from typing import Any
 
 import tidelock
 import tidelock.aio
-from tidelock import Completed, Outcome, Payload, TidelockError
+from tidelock import Completed, NoReplyError, Outcome, Payload, TidelockError
 from tidelock._threads import LOCK
 
 Json = dict[str, Any]
@@ -30,7 +31,9 @@ def to_value(value: Json) -> object:
     return bytes.fromhex(value["hex"]) if "hex" in value else Payload.json(value["json"])
 
 
-def describe(outcome: Outcome) -> Json:
+def describe(outcome: Outcome | Payload) -> Json:
+    if isinstance(outcome, Payload):
+        return {"reply": outcome.text()}
     described: Json = {"outcome": type(outcome).__name__.lower(), "seq": outcome.seq}
     if outcome.partition:
         described["partition"] = outcome.partition
@@ -43,6 +46,8 @@ def describe(outcome: Outcome) -> Json:
 
 
 def failure(error: Exception) -> Json:
+    if isinstance(error, NoReplyError):
+        return {"error": "NO_REPLY", "message": str(error)}
     return {"error": error.code.name if isinstance(error, TidelockError) else "ARGUMENT", "message": str(error)}
 
 
@@ -78,9 +83,9 @@ class Driver:
         seeking = self.cluster.seek(command["port"], command["client"], command["to"], where=command.get("where", ""))
         return [{"offset": position.offset} for position in await result_of(seeking)]
 
-    async def forget(self, command: Json) -> None:
+    async def forget(self, command: Json) -> Json:
         assert self.cluster is not None
-        await result_of(self.cluster.forget(command["port"], command["client"]))
+        return {"known": await result_of(self.cluster.forget(command["port"], command["client"]))}
 
     async def open(self, command: Json) -> Json:
         opening = getattr(self.cluster, command["kind"])(
@@ -100,6 +105,22 @@ class Driver:
             "doneAtOpen": session.done_at_open,
             "nextSeqAtOpen": session.next_seq_at_open,
         }
+
+    async def openEach(self, command: Json) -> list[list[int]]:
+        def open_at(index: int) -> Any:
+            return self.cluster.reader(command["port"], command["client"], partitions=[index])
+
+        if self.blocking:
+            return [each.partition_indexes for each in self.threads.map(open_at, command["partitions"])]
+        return [each.partition_indexes for each in await asyncio.gather(*map(open_at, command["partitions"]))]
+
+    async def caller(self, command: Json) -> None:
+        opening = self.cluster.caller(command["ask"], command["reply"], command["client"])
+        self.sessions[command["session"]] = await result_of(opening)
+
+    async def ask(self, command: Json) -> None:
+        caller = self.sessions[command["session"]]
+        self._start(partial(caller.call, timeout=_timeout(command)), to_value(command["value"]))
 
     async def put(self, command: Json) -> Json:
         return await self._timed_call(command, "put", to_value(command["value"]))
@@ -163,7 +184,7 @@ class Driver:
         for future in started:
             try:
                 described.append(describe(future.result() if self.blocking else await future))
-            except TidelockError as error:
+            except (TidelockError, NoReplyError) as error:
                 described.append(failure(error))
         return described
 

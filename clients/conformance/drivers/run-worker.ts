@@ -9,6 +9,7 @@ interface Orders {
   lastAwaits?: string;
   hogsMs?: number;
   kills?: boolean;
+  unprintable?: boolean;
   failures?: number;
   retryMs?: number;
   letters?: number;
@@ -22,6 +23,7 @@ async function handle({ attempt, value, signal }: Job<Orders>): Promise<unknown>
   if (signal.aborted) console.log("cancelled");
   if (value.hogsMs) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, value.hogsMs);
   if (value.kills) process.kill(process.pid, "SIGKILL");
+  if (value.unprintable) throw Object.assign(new Error(), { toString: null });
   if (attempt <= (value.failures ?? 0)) {
     const message = `attempt "${attempt}" på kaj`;
     throw value.retryMs === undefined ? new Error(message) : new RetryLater(message, value.retryMs);
@@ -31,7 +33,8 @@ async function handle({ attempt, value, signal }: Job<Orders>): Promise<unknown>
 }
 
 const [work = "", result = "", concurrency] = process.argv.slice(2);
-const cluster = connect();
+const { TOKEN_BY_FUNCTION } = process.env;
+const cluster = connect({ token: TOKEN_BY_FUNCTION ? () => TOKEN_BY_FUNCTION : undefined });
 try {
   const worker = await cluster.worker(work, result, handle, { concurrency: Number(concurrency) });
   process.stdin.on("end", () => cluster.close()).resume();

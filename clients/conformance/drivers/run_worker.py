@@ -6,11 +6,18 @@ import os
 import sys
 import threading
 import time
+from functools import partial
 
 import tidelock
 import tidelock.aio
 
 style, work, result, concurrency = sys.argv[1:]
+token = partial(os.environ.__getitem__, "TOKEN_BY_FUNCTION") if "TOKEN_BY_FUNCTION" in os.environ else None
+
+
+class Unprintable(Exception):
+    def __str__(self) -> str:
+        raise NotImplementedError
 
 
 def begin(job: tidelock.Job) -> str:
@@ -25,6 +32,8 @@ def end(job: tidelock.Job) -> object:
         ctypes.PyDLL(None).usleep(job.value["hogsMs"] * 1000)  # It keeps the interpreter's lock.
     if "kills" in job.value:
         os._exit(1)
+    if "unprintable" in job.value:
+        raise Unprintable
     if job.attempt <= job.value.get("failures", 0):
         message = f'attempt "{job.attempt}" på kaj'
         delay_millis = job.value.get("retryMs")
@@ -54,14 +63,14 @@ def close_at_end_of_input(cluster: tidelock.Tidelock) -> None:
 
 
 def run() -> None:
-    with tidelock.connect() as cluster:
+    with tidelock.connect(token=token) as cluster:
         worker = cluster.worker(work, result, handle, concurrency=int(concurrency))
         threading.Thread(target=close_at_end_of_input, args=[cluster], daemon=True).start()
         worker.wait()
 
 
 async def run_on_loop() -> None:
-    async with tidelock.aio.connect() as cluster:
+    async with tidelock.aio.connect(token=token) as cluster:
         worker = await cluster.worker(work, result, handle_on_loop, concurrency=int(concurrency))
         loop = asyncio.get_running_loop()
         loop.add_reader(0, lambda: loop.remove_reader(0) and loop.create_task(cluster.close()))

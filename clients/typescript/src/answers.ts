@@ -22,6 +22,8 @@ export interface Listener {
 export class Answers {
   /** Why the session can start nothing more, if a rejection has left a gap in its numbers. */
   gapError: TidelockError | undefined;
+  /** How many operations the session's end has left in doubt. */
+  doubts = 0;
   #gapSeq = 0;
   readonly #window: Window;
   readonly #puts: boolean;
@@ -114,7 +116,9 @@ export class Answers {
     for (const operation of this.#window.operations.values()) {
       if (operation.reported) continue;
       if (operation.word === undefined || !this.#puts) {
-        operation.word = operation.firstSentAtMs === undefined || rulesOut(error, operation.seq) ? error : doubt;
+        const undone = operation.firstSentAtMs === undefined || rulesOut(error, operation.seq);
+        operation.word = undone ? error : doubt;
+        if (!undone) this.doubts++;
       }
       this.#report(operation, operation.word);
     }

@@ -41,13 +41,6 @@ export class Caller {
   readonly #unawaited: CallerOptions["unawaited"];
   readonly #awaited = new Map<number, (reply: Payload | TidelockError) => void>();
   readonly #taking: Promise<void>;
-
-  // A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody awaits
-  // is held until all calls that had begun by then know their numbers.
-  #begun = 0;
-  readonly #unnumbered = new Set<number>();
-  readonly #held = new Map<number, { taken: Taken; until: number }>();
-
   #failure: TidelockError | undefined;
 
   /** @internal */
@@ -64,14 +57,22 @@ export class Caller {
     if (this.#failure) throw this.#failure;
     const payload = toPayload(value);
     const deadline = performance.now() + (options?.timeoutMs ?? Infinity);
-    const turn = ++this.#begun;
-    this.#unnumbered.add(turn);
+    let number = NO_REQUEST;
+    // The reply may overtake the put's outcome.
+    let early: Payload | TidelockError | undefined;
     try {
-      // It is not awaited here, so that the call counts as numbered meanwhile.
-      return this.#awaitReply(await this.#writer.put(payload, options), deadline);
+      const put = await this.#writer.putNumbered(payload, options, (seq) => {
+        number = seq;
+        this.#awaited.set(seq, (reply) => {
+          early = reply;
+        });
+      });
+      if (put.outcome === "refused") throw this.#noReply(put, `was refused: ${put.reason}`);
+      const word = early ?? this.#failure;
+      if (word instanceof TidelockError) throw word;
+      return word ?? (await this.#awaitReply(put, deadline));
     } finally {
-      this.#unnumbered.delete(turn);
-      this.#releaseHeld();
+      this.#awaited.delete(number);
     }
   }
 
@@ -89,15 +90,7 @@ export class Caller {
   }
 
   #awaitReply(put: Outcome, deadline: number): Promise<Payload> {
-    if (put.outcome === "refused") throw this.#noReply(put, `was refused: ${put.reason}`);
     const number = put.seq;
-    const early = this.#held.get(number);
-    if (early) {
-      this.#held.delete(number);
-      this.#acknowledge(early.taken);
-      return Promise.resolve(early.taken.item);
-    }
-    if (this.#failure) throw this.#failure;
     return new Promise((resolve, reject) => {
       let timer: NodeJS.Timeout | undefined;
       const watch = (): void => {
@@ -137,19 +130,7 @@ export class Caller {
       this.#awaited.delete(number);
       settle(taken.item);
       this.#acknowledge(taken);
-    } else if (this.#unnumbered.size > 0 && !this.#held.has(number)) {
-      this.#held.set(number, { taken, until: this.#begun });
     } else {
-      this.#passOn(taken);
-    }
-  }
-
-  #releaseHeld(): void {
-    if (this.#held.size === 0) return;
-    const [oldest = Infinity] = this.#unnumbered;
-    for (const [number, { taken, until }] of this.#held) {
-      if (until >= oldest) return;
-      this.#held.delete(number);
       this.#passOn(taken);
     }
   }
@@ -170,7 +151,7 @@ export class Caller {
 
   /** The seq in the stamp, which is the reply's `job`, as in what leaves a `jobs`, or else the reply. */
   #requestOf(reply: Payload): number {
-    const whole = (reply.opaque ? null : reply.parse()) as (Stamp & { job?: Stamp | null }) | null;
+    const whole = (reply.opaque ? null : JSON.parse(reply.text())) as (Stamp & { job?: Stamp | null }) | null;
     return [whole?.job?.seq, whole?.seq].find((seq) => typeof seq === "number") ?? NO_REQUEST;
   }
 

@@ -71,8 +71,7 @@ export class Connection {
     if (this.#closed) throw new TidelockError("CLOSED", "the connection is closed");
     // An earlier opening may have been given up. If it went on, it could reach the cluster last, and end this one.
     for (const earlier of this.#sessions) {
-      const sameName = earlier.port === port && earlier.settings.client === settings.client;
-      if (sameName && settings.resume && earlier.settings.resume && !earlier.atOpen) {
+      if (earlier.port === port && !earlier.atOpen && settings.mayEnd(earlier.settings)) {
         earlier.end(new TidelockError("SUPERSEDED", `${settings.client} has opened ${port} again`));
       }
     }

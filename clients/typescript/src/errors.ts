@@ -54,6 +54,11 @@ export function rulesOut(error: TidelockError, seq: number): boolean {
   return error instanceof ErasedError && seq >= error.nextSeq;
 }
 
+/** Whether the items that a reader holds are no longer its own to give, once this has ended it. */
+export function disownsItems(error: TidelockError): boolean {
+  return ["SUPERSEDED", "FORGOTTEN", "OTHER_CLUSTER"].includes(error.code);
+}
+
 /** What the end of a session by this error means for an operation that was sent and not answered. */
 export function inDoubt(error: TidelockError): TidelockError {
   if (error.code === "FORGOTTEN") return new OutcomeErasedError(error.code, error.message);

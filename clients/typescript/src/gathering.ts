@@ -1,9 +1,9 @@
-import type { TidelockError } from "./errors.js";
+import { disownsItems, TidelockError } from "./errors.js";
 import { TICK_MS } from "./link.js";
-import { Rounds } from "./rounds.js";
+import { ROUND_MS, Rounds } from "./rounds.js";
 import type { Session } from "./session.js";
 import { Source } from "./source.js";
-import type { Refused } from "./values.js";
+import type { Refused, Taken } from "./values.js";
 import { CANCELLED, type Call, GRACE_MS, type Word } from "./window.js";
 
 const TIMEOUT: Refused = { outcome: "refused", seq: 0, partition: 0, reason: "timeout" };
@@ -14,21 +14,31 @@ const TIMEOUT: Refused = { outcome: "refused", seq: 0, partition: 0, reason: "ti
  * A take belongs to one partition. A named reader has one at each for every caller, and keeps the surplus for its next
  * callers or its name's next session. Any other has no more takes than callers, which `Rounds` moves about. Either way
  * a caller is refused for its timeout only when every partition has had nothing to give since then.
+ *
+ * Before a `lossy` or a priority, a step passes over a reader that is not there. So at such a port the takes must stand:
+ * they wait at every partition, with no timeout. A reader that has nowhere to keep the surplus is rejected.
  */
 export class Gathering {
   readonly #sources: Source[];
-  readonly #rounds: Rounds | undefined;
+  readonly #rounds: Rounds;
   /** Each with what it hears unless a take that is out brings an item. Until it has that, it gets new takes. */
   readonly #waiting = new Map<Call, Word | undefined>();
   /** Those that may have an item which nobody has claimed, in the order of their turns. */
   readonly #stocked = new Set<Source>();
   #failure: TidelockError | undefined;
+  /** Gets the items that come for no caller. */
+  #onSurplus: ((taken: Taken) => void) | undefined;
+  #lastCallerLeftAtMs = -Infinity;
   #advanceDue = false;
   #timer: NodeJS.Timeout | undefined;
 
-  constructor(sessions: readonly Session[], takesAhead: boolean) {
+  constructor(
+    private readonly port: string,
+    sessions: readonly Session[],
+    private readonly takesAhead: boolean,
+  ) {
     this.#sources = sessions.map((session) => new Source(session));
-    this.#rounds = takesAhead ? undefined : new Rounds(this.#sources);
+    this.#rounds = new Rounds(this.#sources);
     for (const source of this.#sources) source.session.onProgress = () => this.#onProgress(source);
   }
 
@@ -36,9 +46,16 @@ export class Gathering {
     return this.#waiting.size;
   }
 
+  /** Each partition may have only `limit` takes at a time. Call `placeTakes` when that grows. */
+  serveWorker(onSurplus: (taken: Taken) => void, limit: (partition: number) => number): void {
+    this.#onSurplus = onSurplus;
+    for (const source of this.#sources) source.limit = () => limit(source.session.window.partition);
+  }
+
+  /** After a failure, it gives the items that it has, and those of the takes that are still out. */
   take(call: Call): void {
-    if (this.#failure) throw this.#failure;
-    this.#waiting.set(call, undefined);
+    if (this.#failure && !this.#hasMore(this.#failure)) throw this.#failure;
+    this.#waiting.set(call, this.#failure);
     this.#handOut();
     this.#advanceSoon();
   }
@@ -51,25 +68,52 @@ export class Gathering {
 
   placeTakes(): void {
     const nowMs = performance.now();
-    let [wanting, overdueMs, nextMs] = [0, -Infinity, Infinity];
+    let [wanting, overdueMs, nextMs, anyPatient] = [0, -Infinity, Infinity, false];
     for (const [{ deadlineMs }, word] of this.#waiting) {
       if (word) continue;
       wanting++;
+      anyPatient ||= deadlineMs > nowMs;
       if (deadlineMs <= nowMs) overdueMs = Math.max(overdueMs, deadlineMs);
       else nextMs = Math.min(nextMs, deadlineMs);
     }
-    if (this.#rounds) {
+    if (wanting === 0) return;
+    const stands = this.#mustStand();
+    if (!(stands || this.takesAhead)) {
       const spare = wanting - this.#liveTakes(nowMs);
       if (spare > 0) this.#rounds.place(wanting, spare, nowMs, overdueMs, nextMs);
-      return;
+    } else if (!(this.takesAhead || this.#onSurplus)) {
+      this.#reject();
+    } else if (stands && anyPatient) {
+      this.#placeAtEach(wanting, nowMs, -Infinity, Infinity);
+    } else {
+      this.#placeAtEach(wanting, nowMs, overdueMs, nextMs);
     }
+  }
+
+  #placeAtEach(callers: number, nowMs: number, overdueMs: number, endsAtMs: number): void {
     for (const source of this.#sources) {
       const verdictIsDue = source.emptyAtMs < overdueMs;
       // They were started for a more patient caller.
       if (verdictIsDue && source.waitsPast(nowMs)) source.cancel(nowMs);
-      const count = wanting - source.takes.size;
-      if (count > 0 && source.room(nowMs) > 0) source.take(count, verdictIsDue ? nowMs : nextMs);
+      const count = Math.min(callers - source.takes.size, source.room(nowMs));
+      if (count > 0) source.take(count, verdictIsDue ? nowMs : endsAtMs);
     }
+  }
+
+  #mustStand(): boolean {
+    return this.#sources.some((source) => source.session.savesRequests);
+  }
+
+  #reject(): void {
+    const cause = `a lossy or a priority at ${this.port} passes over a reader that does not wait at all its partitions`;
+    const advice = "so give the reader a name, or have it take all that comes";
+    this.endAll(new TidelockError("BAD_REQUEST", `${cause}. That may bring more items than were asked for, ${advice}`));
+  }
+
+  #hasMore(failure: TidelockError): boolean {
+    const sessions = this.#sources.map((source) => source.session);
+    if (disownsItems(failure) || sessions.some((session) => session.isClosed)) return false;
+    return sessions.some((session) => session.hasItemsToGive()) || this.#liveTakes(performance.now()) > 0;
   }
 
   #onProgress(source: Source): void {
@@ -92,18 +136,31 @@ export class Gathering {
   #handOut(): void {
     for (const source of this.#stocked) {
       const [longest] = this.#waiting.keys();
-      if (!longest) return;
-      const word = source.session.takers.claim();
+      if (!(longest || this.#onSurplus)) return;
+      const { session } = source;
+      const word = session.isOpen || session.takers.holdsItems() ? session.takers.claim() : undefined;
       this.#stocked.delete(source);
-      if (word) {
-        this.#stocked.add(source);
+      if (!word) continue;
+      this.#stocked.add(source);
+      if (longest && !(this.#onSurplus && this.#allAreEnding())) {
         this.#tell(longest, word);
+        this.#lastCallerLeftAtMs = performance.now();
+      } else if ("item" in word) {
+        // It must not run amid the session's work.
+        queueMicrotask(() => this.#onSurplus?.(word));
       }
     }
   }
 
+  #allAreEnding(): boolean {
+    for (const word of this.#waiting.values()) {
+      if (!word) return false;
+    }
+    return true;
+  }
+
   #advanceSoon(): void {
-    if (this.#advanceDue || this.#waiting.size === 0) return;
+    if (this.#advanceDue || (this.#waiting.size === 0 && !this.#onSurplus)) return;
     this.#advanceDue = true;
     setImmediate(() => this.#advance());
   }
@@ -115,20 +172,36 @@ export class Gathering {
     for (const [call, word] of this.#waiting) {
       if (!word && nowMs >= call.deadlineMs) this.#judge(call, nowMs);
     }
-    // Without taking ahead, a caller stays while a take could bring an item that nobody else would want.
-    const takes = this.#rounds ? this.#liveTakes(nowMs) : 0;
-    let timed = false;
-    for (const [call, word] of this.#waiting) {
-      if (word && this.#waiting.size > takes) this.#tell(call, word);
-      else timed ||= this.#rounds !== undefined || call.deadlineMs !== Infinity;
-    }
+    this.#release(nowMs);
     this.placeTakes();
     clearTimeout(this.#timer);
-    if (timed) this.#timer = setTimeout(() => this.#advance(), TICK_MS);
+    if (this.#needsTimer(nowMs)) this.#timer = setTimeout(() => this.#advance(), TICK_MS);
+  }
+
+  /** A caller stays while a take could bring an item that nobody else would want, or that must come before an error. */
+  #release(nowMs: number): void {
+    const takes = !this.#allAreEnding() && this.#mustStand() ? 0 : this.#liveTakes(nowMs);
+    for (const [call, word] of this.#waiting) {
+      const isFree = this.#waiting.size > takes || (this.takesAhead && !(word instanceof TidelockError));
+      if (word && isFree) this.#tell(call, word);
+    }
+  }
+
+  #needsTimer(nowMs: number): boolean {
+    if (this.#waiting.size > 0) {
+      const goesRound = !(this.takesAhead || this.#mustStand());
+      return goesRound || [...this.#waiting].some(([call, word]) => word || call.deadlineMs !== Infinity);
+    }
+    // A busy worker's standing takes would get jobs that an idle one could do.
+    const standing = this.#onSurplus ? this.#sources.filter((source) => source.waitsPast(nowMs)) : [];
+    if (nowMs - this.#lastCallerLeftAtMs < ROUND_MS) return standing.length > 0;
+    for (const source of standing) source.cancel(nowMs);
+    return false;
   }
 
   /** Ends a wait whose time is up, once no partition that answers has anything more to say. */
   #judge(call: Call, nowMs: number): void {
+    for (const source of this.#sources) source.judgeBySilence(nowMs);
     const unasked = this.#sources.filter((source) => source.emptyAtMs < call.deadlineMs);
     // At a log, the others may only be waiting for one that has not opened.
     const stuck = unasked.find((source) => !source.session.atOpen) ?? unasked[0];
@@ -136,7 +209,7 @@ export class Gathering {
       this.#waiting.set(call, TIMEOUT);
     } else if (nowMs >= call.deadlineMs + GRACE_MS && unasked.every((source) => source.isStuck(nowMs))) {
       const { partition } = stuck.session.window;
-      const full = stuck.session.atOpen && !stuck.isSilent(nowMs);
+      const full = stuck.session.atOpen && stuck.takes.size === 0;
       const reason = `partition ${partition} ${full ? "has too many unacknowledged items" : "has not answered"}`;
       this.#tell(call, { outcome: "unknown", seq: 0, partition, reason });
     }

@@ -4,6 +4,8 @@ import { isDate } from "node:util/types";
 /** Stands in for -0, which `JSON.stringify` would write as 0. */
 const NEGATIVE_ZERO = randomUUID();
 
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
 /** Like `JSON.stringify`, but throws a `TypeError` where that would drop or alter something. */
 export function toJson(value: unknown): string {
   let hasNegativeZero = false;
@@ -15,6 +17,30 @@ export function toJson(value: unknown): string {
     return NEGATIVE_ZERO;
   });
   return hasNegativeZero ? text.replaceAll(`"${NEGATIVE_ZERO}"`, "-0") : text;
+}
+
+/** Like `JSON.parse`, but throws a `RangeError` where that would round an integer. */
+export function fromJson(text: string): unknown {
+  const value = JSON.parse(text);
+  requireExact(text);
+  return value;
+}
+
+export function requireExact(text: string): void {
+  for (const [token] of /\d{16}/.test(text) ? text.matchAll(STRING_OR_NUMBER) : []) {
+    if (/^-?\d{16,}$/.test(token) && !isKept(token)) {
+      const shown = token.length > 40 ? `${token.slice(0, 40)}…` : token;
+      throw new RangeError(
+        `JavaScript would round the integer ${shown}: read the payload's text() in place of its value`,
+      );
+    }
+  }
+}
+
+/** Whether the nearest number is that integer, or is written as it. */
+function isKept(integer: string): boolean {
+  const nearest = Number(integer);
+  return Number.isFinite(nearest) && (String(nearest) === integer || BigInt(nearest) === BigInt(integer));
 }
 
 /** `form` is what the value's `toJSON` gave, or else the value itself. */

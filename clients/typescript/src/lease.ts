@@ -1,4 +1,5 @@
 import { inspect } from "node:util";
+import { requireExact } from "./json.js";
 import { Payload, toPayload } from "./values.js";
 
 /** A ticket ends with its lease, in milliseconds. The top bit of its middle part says that the last lease ran out. */
@@ -18,7 +19,7 @@ export interface Job<Value = unknown> {
   readonly ticket: string;
   /** Counts from 1. */
   readonly attempt: number;
-  /** What was put, as `JSON.parse` reads it. */
+  /** What was put, as `Payload.parse` reads it. So it throws for an integer that a number cannot hold. */
   readonly value: Value;
   /** All that `work` gave, exactly. */
   readonly item: Payload;
@@ -51,12 +52,24 @@ export class Lease {
   /** Undefined if the item is no job. */
   static of(item: Payload): Lease | undefined {
     try {
-      const { ticket, attempt, job } = item.parse() as { ticket: string; attempt: number; job: unknown };
+      const { ticket, attempt, job } = JSON.parse(item.text()) as { ticket: string; attempt: number; job: unknown };
       const leaseMs = TICKET.exec(ticket)?.[1];
       if (leaseMs === undefined || job === undefined) return undefined;
       const renewalMs = Math.min(MAX_TIMER_MS, Number(leaseMs) / RENEWALS_PER_LEASE);
       const cancelling = new AbortController();
-      return new Lease({ ticket, attempt, value: job, item, signal: cancelling.signal }, renewalMs, cancelling);
+      let isExact = false;
+      const given: Job = {
+        ticket,
+        attempt,
+        item,
+        signal: cancelling.signal,
+        get value() {
+          if (!isExact) requireExact(item.text());
+          isExact = true;
+          return job;
+        },
+      };
+      return new Lease(given, renewalMs, cancelling);
     } catch {
       return undefined;
     }
@@ -82,13 +95,18 @@ export class Lease {
   success(value: unknown): Payload {
     if (!(value instanceof Payload)) return toPayload({ ticket: this.job.ticket, value: value ?? null });
     if (value.opaque) throw new TypeError("the handler's result must be JSON");
-    value.parse();
+    JSON.parse(value.text());
     return toPayload(Payload.json(`{"ticket":"${this.job.ticket}","value":${value.text()}}`));
   }
 
+  /** Throws nothing, whatever the error's own methods do. */
   failure(error: unknown): Payload {
-    if (error instanceof RetryLater) return this.error(error.message, error.delayMs);
-    return this.error(error instanceof Error || typeof error === "string" ? String(error) : inspect(error));
+    try {
+      if (error instanceof RetryLater) return this.error(error.message, error.delayMs);
+      return this.error(error instanceof Error || typeof error === "string" ? String(error) : inspect(error));
+    } catch {
+      return this.error("the handler threw something that cannot be printed");
+    }
   }
 
   error(message: string, retryMs = 0): Payload {

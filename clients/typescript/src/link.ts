@@ -135,6 +135,8 @@ export class Link {
   #feed: Feed | undefined;
   #copies: string[] = [];
   #lostLeader = "";
+  /** The highest seq that the session has heard complete. */
+  #completedThrough = 0;
   #standbyInTicks = STANDBY_TICKS;
   #outcomes = 0;
   #everOpened = false;
@@ -214,6 +216,16 @@ export class Link {
     if (stream === undefined) return this.#trouble.words();
     const silent = Math.min(stream.quietTicks, stream.stillTicks) >= SUSPECT_TICKS;
     return this.#trouble.wordsOr(`${stream.address} ${silent ? "is silent" : "has not settled it"}`);
+  }
+
+  /** Each later stream has the port check that it still has that step. */
+  completed(seq: number): void {
+    this.#completedThrough = Math.max(this.#completedThrough, seq);
+  }
+
+  /** Whether a leader has its stream, and has been heard of late. */
+  isAnswering(): boolean {
+    return this.#current !== undefined && this.#current.quietTicks < SUSPECT_TICKS;
   }
 
   tick(expectsAnswers: boolean): void {
@@ -368,7 +380,14 @@ export class Link {
       setImmediate(() => this.#onClose(stream, { code: status.OK, details: "the server ended the stream" })),
     );
     const unreachableLeader = this.#current && !this.#isSilent() ? "" : this.#detour.unreachableLeader(address);
-    stream.call.write({ open: { ...this.#open, lostLeader: this.#lostLeader, unreachableLeader } });
+    stream.call.write({
+      open: {
+        ...this.#open,
+        lostLeader: this.#lostLeader,
+        unreachableLeader,
+        completedThrough: this.#completedThrough,
+      },
+    });
   }
 
   #switchFeed(feed: Open["feed"]): void {
@@ -532,7 +551,9 @@ export class Link {
   #endUnlessPassing(address: string, error: TidelockError): void {
     this.#trouble.rejected(address, error.message, error.code === "TOO_MANY");
     const renewable = error.code === "UNAUTHENTICATED" && typeof this.#servers.settings.token === "function";
-    if ((error.code === "NOT_FOUND" || renewable) && this.#everOpened) {
+    // A partition may open long after its writer or reader has.
+    const isUnderWay = this.#everOpened || Boolean(this.#open.partitionEpoch);
+    if (renewable ? isUnderWay : error.code === "NOT_FOUND" && this.#everOpened) {
       this.#rejectedBy = address;
       this.#rejectedSince ??= this.#searchTicks;
       if (this.#searchTicks - this.#rejectedSince >= REJECTED_TICKS) this.#listener.end(error);

@@ -68,7 +68,10 @@ export class ClusterSettings {
 
   /** A server may name any address. One without TLS that is not on loopback is dialled without the token. */
   tokenFor(address: string): string {
-    if (!this.#isPrivate(address)) return "";
+    return this.#isPrivate(address) ? this.fetchToken() : "";
+  }
+
+  fetchToken(): string {
     try {
       return typeof this.token === "function" ? clean(this.token()) : this.token;
     } catch (cause) {
@@ -115,7 +118,7 @@ export class SessionSettings {
   /** Whether the name's numbers begin at a random one. */
   renumbers = false;
   readonly resume: boolean;
-  readonly stay: boolean;
+  readonly isNamed: boolean;
   readonly acceptsFeeds: boolean;
   readonly ephemeral: boolean;
   /** In order. */
@@ -144,6 +147,12 @@ export class SessionSettings {
     this.keepOutcomes = keepOutcomes;
     this.forgetOnClose = client === undefined && !keepOutcomes;
     this.resume = client !== undefined && !keepOutcomes;
-    this.stay = client !== undefined;
+    this.isNamed = client !== undefined;
+  }
+
+  /** Whether both resume one name, at some partition that they share. */
+  mayEnd(other: SessionSettings): boolean {
+    const shares = this.partitions?.some((index) => other.partitions?.includes(index) ?? true) ?? true;
+    return this.resume && other.resume && this.client === other.client && shares;
   }
 }

@@ -23,7 +23,7 @@ export class Partitions {
     private readonly noReplay: TidelockError | undefined,
   ) {
     this.single = sessions.length === 1 ? sessions[0] : undefined;
-    this.gathering = puts || this.single ? undefined : new Gathering(sessions, !settings.forgetOnClose);
+    this.gathering = puts || this.single ? undefined : new Gathering(port, sessions, !settings.forgetOnClose);
     this.#byIndex = new Map(sessions.map((session) => [session.window.partition, session]));
     for (const session of this.single ? [] : sessions) {
       const gather = session.onProgress;
@@ -86,13 +86,21 @@ export class Partitions {
     for (const session of this.sessions) session.cancel();
   }
 
+  /** A partition that is down holds up a writer's if it has puts, and a reader's for the connect timeout. */
   async receipt(): Promise<boolean> {
-    const each = this.sessions.map(async (session) => {
+    const { gathering, sessions } = this;
+    const each = sessions.map(async (session) => {
       if (!session.atOpen) await session.opened();
-      this.gathering?.placeTakes();
+      gathering?.placeTakes();
       return session.receipt();
     });
-    return !(await Promise.all(each)).includes(false);
+    const all = Promise.all(each.filter((_, place) => gathering || (sessions[place] as Session).unsettled() > 0));
+    all.catch(() => {});
+    // One that saves no requests speaks for all.
+    if (!(await Promise.race(each))) return false;
+    const patienceMs = (sessions[0] as Session).servers.settings.connectTimeoutMs;
+    const saved = await (gathering ? Promise.race([all, sleep(patienceMs, [true], { ref: false })]) : all);
+    return !saved.includes(false);
   }
 }
 

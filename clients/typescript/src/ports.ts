@@ -42,7 +42,7 @@ abstract class PortSession {
   /** Those that this session uses, in order. A writer whose name is the key has one. */
   readonly partitionIndexes: readonly number[];
   /** @internal */
-  protected readonly partitions: Partitions;
+  readonly partitions: Partitions;
 
   /** @internal */
   constructor(partitions: Partitions) {
@@ -103,7 +103,8 @@ abstract class PortSession {
 
   /**
    * Resolves with true once every operation so far is saved or settled, so that no `lossy` or priority can pass it
-   * over. At a port that saves no requests it resolves with false at once.
+   * over. At a port that saves no requests it resolves with false at once. A reader's does not wait past the connect
+   * timeout for a partition that is down.
    */
   receipt(): Promise<boolean> {
     return this.partitions.receipt();
@@ -141,7 +142,13 @@ export class Writer extends PortSession {
 
   /** Puts a `Uint8Array` as opaque bytes, a `Payload` as it is, and anything else as JSON. */
   put(value: unknown, options?: CallOptions): Promise<Outcome> {
+    return this.putNumbered(value, options, undefined);
+  }
+
+  /** @internal */
+  putNumbered(value: unknown, options: CallOptions | undefined, onNumbered: Call["onNumbered"]): Promise<Outcome> {
     return call(options, (put) => {
+      put.onNumbered = onNumbered;
       const { partitions } = this;
       if (!partitions.goesByValue) return partitions.only().put(value, put);
       const payload = toPayload(value);

@@ -11,6 +11,8 @@ import { CANCELLED, type Call, KEPT_OUTCOMES, type Operation, type Window, type 
 export class Putters implements Listener {
   /** Puts that wait for room. */
   readonly backlog = new Queue<Operation>();
+  /** The size of their values. It counts only until the partition has opened. */
+  unnumberedBytes = 0;
   readonly #port: string;
   readonly #window: Window;
   readonly #holds: boolean;
@@ -40,6 +42,7 @@ export class Putters implements Listener {
         put.call?.caller(new TidelockError("TOO_MANY", `not sent: ${advice}`));
       } else {
         this.#window.add(put);
+        put.call?.onNumbered?.(put.seq);
       }
     }
   }
@@ -72,7 +75,10 @@ export class Putters implements Listener {
   }
 
   endBacklog(dueByMs: number, word: () => Word): void {
-    for (const put of this.backlog.extract((waiting) => waiting.deadlineMs <= dueByMs)) put.call?.caller(word());
+    for (const put of this.backlog.extract((waiting) => waiting.deadlineMs <= dueByMs)) {
+      this.unnumberedBytes -= put.value?.bytes.length ?? 0;
+      put.call?.caller(word());
+    }
   }
 
   onUnknown(put: Call, unknown: Unknown): void {

@@ -1,6 +1,6 @@
 import type { Source } from "./source.js";
 
-const ROUND_MS = 200;
+export const ROUND_MS = 200;
 /** When no other partition could want the take. */
 const REST_MS = 10 * ROUND_MS;
 /** Time for the other parties of the last step to come again. */

@@ -78,7 +78,7 @@ function member(value: unknown, name: string): unknown {
 
 function parse(payload: Payload): unknown {
   try {
-    return payload.opaque ? undefined : payload.parse();
+    return payload.opaque ? undefined : JSON.parse(payload.text());
   } catch {
     return undefined;
   }

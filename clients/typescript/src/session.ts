@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Answers } from "./answers.js";
 import { Done } from "./done.js";
 import type { Enrolment, Member } from "./enrolment.js";
-import { TidelockError } from "./errors.js";
+import { disownsItems, TidelockError } from "./errors.js";
 import { Link, type Listener, TICK_MS } from "./link.js";
 import type { SessionSettings } from "./options.js";
 import { Pacer } from "./pacer.js";
@@ -38,6 +38,10 @@ export class Session implements Listener {
   readonly takers: Takers;
   atOpen: Opened | undefined;
   failure: TidelockError | undefined;
+  /** Whether its program has closed it, which it may do after a failure too. */
+  isClosed = false;
+  /** Whether a step may rely on the absence of a request at its port, as of its latest stream. */
+  savesRequests = false;
   /** Called whenever `changed` resolves. */
   onProgress: (() => void) | undefined;
   onEnd: ((error: TidelockError) => void) | undefined;
@@ -52,7 +56,7 @@ export class Session implements Listener {
   readonly #timer = setInterval(() => this.#tick(), TICK_MS);
   readonly #watchers: (() => void)[] = [];
   #firstSeq = 1;
-  #unnumberedBytes = 0;
+  #leftoversLogged = false;
   /** Whether `close` has nothing more to say of done. */
   #doneAccountedFor = false;
   #ticks = 0;
@@ -90,18 +94,20 @@ export class Session implements Listener {
     enrolment?.flushes.push(() => this.#flushSoon());
     this.#puts = puts;
     this.window = new Window(indexIn(port));
-    this.#putters = new Putters(port, this.window, settings.resume);
+    // A caller has no repeat, and its next opening drops the outcomes.
+    this.#putters = new Putters(port, this.window, settings.resume && !settings.renumbers);
     this.takers = new Takers(this.window);
     const callers = puts ? this.#putters : this.takers;
     this.#answers = new Answers(this.window, puts, callers, () => this.#mayReuseSeq(), !settings.keepOutcomes);
     const acceptsFeeds = !puts && settings.acceptsFeeds;
-    const { client, resume, ephemeral, stay } = settings;
+    const { client, resume, ephemeral } = settings;
     const near = servers.settings.addresses[0] ?? "";
     const direction = resume ? { isPutPort: puts } : {};
     const confirm = ephemeral && !puts;
-    const open = { port, client, resume, ephemeral, stay, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
+    const open = { port, client, resume, ephemeral, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
     const subscription = { throwaway: settings.forgetOnClose && !(puts || resume), seek: settings.seek ?? null };
-    this.#link = new Link(servers, { ...open, ...subscription, renumber: settings.renumbers }, this);
+    const stay = settings.isNamed || subscription.throwaway;
+    this.#link = new Link(servers, { ...open, ...subscription, stay, renumber: settings.renumbers }, this);
     this.#link.askNext();
   }
 
@@ -115,7 +121,8 @@ export class Session implements Listener {
 
   room(): number {
     if (this.atOpen) return Math.max(0, this.window.room() + this.takers.spare());
-    return this.#unnumberedBytes < MAX_PUT_BYTES ? Math.max(0, this.settings.window - this.#putters.backlog.length) : 0;
+    const { unnumberedBytes, backlog } = this.#putters;
+    return unnumberedBytes < MAX_PUT_BYTES ? Math.max(0, this.settings.window - backlog.length) : 0;
   }
 
   unsettled(): number {
@@ -146,17 +153,27 @@ export class Session implements Listener {
     if (error) throw error;
   }
 
+  /** Those that came before an error are given before it. */
+  hasItemsToGive(): boolean {
+    const error = this.failure ?? this.#answers.gapError;
+    return this.takers.holdsItems() && !this.isClosed && !(error && disownsItems(error));
+  }
+
+  isAnswering(): boolean {
+    return this.#link.isAnswering();
+  }
+
   put(value: unknown, call: Call): void {
     this.requireOpen();
     const payload = this.#encode(value);
-    if (!this.atOpen) this.#unnumberedBytes += payload.bytes.length;
+    if (!this.atOpen) this.#putters.unnumberedBytes += payload.bytes.length;
     this.#putters.backlog.push(new Operation(payload, call));
     this.#putters.admit();
     this.#submitted(call);
   }
 
   take(call: Call): void {
-    this.requireOpen();
+    if (!this.hasItemsToGive()) this.requireOpen();
     this.takers.add(call);
     this.#submitted(call);
   }
@@ -210,6 +227,7 @@ export class Session implements Listener {
 
   /** Fails, once, if the session has ended with the done of a durable name unsaved. */
   async close(): Promise<void> {
+    this.isClosed = true;
     if (!this.atOpen && !this.settings.forgetOnClose && this.unsettled() > 0) {
       // A named writer cancels no put, so it gives these a moment to get numbers.
       await Promise.race([this.opened(), sleep(LEAVE_TICKS * TICK_MS, 0, { ref: false })]);
@@ -229,6 +247,7 @@ export class Session implements Listener {
       this.onProgress?.();
     }
     while (!this.failure) await this.changed();
+    if (!disownsItems(this.failure)) this.#logLeftovers();
     const unsaved = !(this.#doneAccountedFor || this.settings.forgetOnClose || this.#done.isSaved());
     this.#doneAccountedFor = true;
     if (unsaved) throw new TidelockError("CLOSED", `done may not be saved on ${this.port}: ${this.failure.message}`);
@@ -254,6 +273,7 @@ export class Session implements Listener {
     this.#cancelWanted = this.#forgetSent = false;
     this.#checkInDue = true;
     this.#member = this.enrolment?.join(this.window.partition, opened);
+    this.savesRequests = opened.savesRequests ?? false;
     this.#receipts.opened(opened);
     this.#reviewReceipts();
     this.#flushSoon();
@@ -292,13 +312,25 @@ export class Session implements Listener {
     this.onEnd?.(error);
   }
 
+  /** Nobody comes back under a throwaway name. A worker's jobs come again by themselves. */
+  #logLeftovers(): void {
+    const { client, forgetOnClose, ephemeral } = this.settings;
+    if (this.#puts || !forgetOnClose || ephemeral || this.#leftoversLogged) return;
+    this.#leftoversLogged = true;
+    const items = [...this.window.operations.values()].filter(({ word }) => !(word instanceof TidelockError)).length;
+    const { doubts } = this.#answers;
+    if (items + doubts === 0) return;
+    const left = `${items} unacknowledged items and ${doubts} takes of unknown outcome`;
+    const command = `tidelock collect ${this.port} --client ${client} --erase`;
+    process.emitWarning(`${client} leaves ${left} at ${this.port}. To get them: ${command}`, "TidelockWarning");
+  }
+
   #apply(response: Response): void {
     const earlierGap = this.#answers.gapError;
     for (const run of response.completed) {
-      if (this.#puts) {
-        const lastSeq = toNumber(run.firstSeq) + (run.steps?.length ?? 0) - 1;
-        this.#pacer.completed(lastSeq, response.requestGapMs, performance.now());
-      }
+      const lastSeq = toNumber(run.firstSeq) + (run.steps?.length ?? 0) - 1;
+      this.#link.completed(lastSeq);
+      if (this.#puts) this.#pacer.completed(lastSeq, response.requestGapMs, performance.now());
       this.#done.bytesTaken += this.#answers.completed(run);
       this.#backOffTicks = 0;
     }

@@ -11,6 +11,9 @@ export class Source {
   heardAtMs = -Infinity;
   /** How many more takes its recent items call for. */
   promise = 0;
+  /** It may have no more takes than this. */
+  limit = (): number => Infinity;
+  #askedAtMs = -Infinity;
   #cancelledBelow = 0;
 
   constructor(readonly session: Session) {
@@ -18,7 +21,8 @@ export class Source {
   }
 
   room(nowMs: number): number {
-    return this.session.isOpen && !this.isSilent(nowMs) ? this.session.window.room() : 0;
+    if (!this.session.isOpen || this.isSilent(nowMs)) return 0;
+    return Math.max(0, Math.min(this.session.window.room(), this.limit() - this.takes.size));
   }
 
   /** Whether a take's verdict is well overdue. It may yet complete. */
@@ -27,12 +31,23 @@ export class Source {
     return nowMs > Math.max(firstEndsAtMs, this.heardAtMs) + GRACE_MS;
   }
 
+  /** Whether no verdict can be expected of it. */
   isStuck(nowMs: number): boolean {
-    return this.isSilent(nowMs) || (this.takes.size === 0 && this.room(nowMs) === 0);
+    if (this.takes.size === 0) return this.room(nowMs) === 0;
+    return this.isSilent(nowMs) || (this.waitsPast(nowMs) && !this.session.isAnswering());
+  }
+
+  /** A take that waits on gets no verdict, but one that a live leader has left unanswered has found nothing. */
+  judgeBySilence(nowMs: number): void {
+    const sinceMs = nowMs - GRACE_MS;
+    if (this.waitsPast(nowMs) && Math.max(this.#askedAtMs, this.heardAtMs) <= sinceMs && this.session.isAnswering()) {
+      this.emptyAtMs = Math.max(this.emptyAtMs, sinceMs);
+    }
   }
 
   take(count: number, endsAtMs: number): void {
     const { window, takers } = this.session;
+    if (this.takes.size === 0) this.#askedAtMs = performance.now();
     // Thousands of an earlier session's refusals may follow the first.
     const started = Math.min(window.room(), Math.max(count, takers.skipping ? takers.ownFrom - window.next : 0));
     for (let step = 0; step < started; step++) this.takes.set(window.next + step, endsAtMs);

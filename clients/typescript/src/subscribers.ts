@@ -54,13 +54,14 @@ async function positionOf(partitions: Partitions, session: Session): Promise<Pos
   return { partition: window.partition, offset: toNumber(atOpen.offset), nextSeq: toNumber(atOpen.nextSeq) };
 }
 
-export async function forget(connection: Connection, port: string, client: string): Promise<void> {
+export async function forget(connection: Connection, port: string, client: string): Promise<boolean> {
   const settings = new SessionSettings({ client });
   settings.forgetOnClose = true;
   const sessions = await visit(connection, port, settings);
   if (sessions.some((session) => session.failure?.code !== "FORGOTTEN")) {
     throw new TidelockError("UNREACHABLE", `${client} may not have been erased from ${port}`);
   }
+  return sessions.some(({ atOpen }) => toNumber(atOpen?.nextSeq) > 1 || (atOpen?.subscribes && !atOpen.isStranger));
 }
 
 /** Opens a session at each partition, and closes it. */

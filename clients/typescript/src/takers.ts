@@ -41,6 +41,12 @@ export class Takers implements Listener {
     return this.#unclaimed.shift();
   }
 
+  /** Whether the next word is an item, or takes the place of one. */
+  holdsItems(): boolean {
+    const oldest = this.#unclaimed.peek();
+    return oldest !== undefined && !(oldest instanceof TidelockError);
+  }
+
   isUnclaimed(seq: number): boolean {
     const oldest = this.#unclaimed.peek();
     return oldest !== undefined && !(oldest instanceof TidelockError) && seq >= oldest.seq;

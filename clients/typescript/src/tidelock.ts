@@ -57,8 +57,11 @@ export class Tidelock {
     return seek(this.#connection, port, client, to, options);
   }
 
-  /** Erases a reader's name, with the items that it has not acknowledged. A log then keeps nothing more for it. */
-  forget(port: string, client: string): Promise<void> {
+  /**
+   * Erases a reader's name, with the items that it has not acknowledged. A log then keeps nothing more for it. Resolves
+   * with false if the port did not know the name.
+   */
+  forget(port: string, client: string): Promise<boolean> {
     return forget(this.#connection, port, client);
   }
 

@@ -1,5 +1,5 @@
 import { TidelockError } from "./errors.js";
-import { toJson } from "./json.js";
+import { fromJson, toJson } from "./json.js";
 
 export const MAX_VALUE_BYTES = 2 << 20;
 
@@ -21,8 +21,9 @@ export class Payload {
     return Buffer.from(this.bytes.buffer, this.bytes.byteOffset, this.bytes.length).toString();
   }
 
+  /** Throws a `RangeError` if the value has an integer that a number cannot hold. */
   parse(): unknown {
-    return JSON.parse(this.text());
+    return fromJson(this.text());
   }
 }
 

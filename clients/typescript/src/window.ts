@@ -27,6 +27,8 @@ export const CANCELLED: Refused = { outcome: "refused", seq: 0, partition: 0, re
 export class Call {
   cancelled = false;
   toldUnknown = false;
+  /** Hears a put's number before it is sent. */
+  onNumbered: ((seq: number) => void) | undefined;
 
   constructor(
     readonly caller: Caller,

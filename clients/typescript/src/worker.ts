@@ -1,8 +1,8 @@
 import { existsSync } from "node:fs";
 import { MessageChannel, type MessagePort, Worker as Thread } from "node:worker_threads";
 import { TidelockError } from "./errors.js";
-import { keep, type News, type Order } from "./keeper.js";
-import type { KeeperData, TokenAnswer } from "./keeper-thread.js";
+import { type KeeperSettings, keep, type News, type Order } from "./keeper.js";
+import type { KeeperData } from "./keeper-thread.js";
 import { type Job, Lease } from "./lease.js";
 import type { ClusterSettings } from "./options.js";
 import { Payload } from "./values.js";
@@ -103,6 +103,7 @@ export class Workers {
 
   async #hear(news: News): Promise<void> {
     if (news.kind === "warning") return process.emitWarning(news.message, news.name);
+    if (news.kind === "token") return this.#giveToken(news.question);
     const member = this.#members.get(news.worker);
     if (news.kind === "started") {
       member?.onStart();
@@ -117,6 +118,15 @@ export class Workers {
       const text = lease ? (await attempt(member.handler, lease)).text() : "";
       if (lease) this.#running.delete(lease.job.ticket);
       keeper?.postMessage({ kind: "answer", question: news.question, text } satisfies Order);
+    }
+  }
+
+  #giveToken(question: number): void {
+    try {
+      this.#order({ kind: "answer", question, text: this.settings.fetchToken() });
+    } catch (error) {
+      const message = error instanceof TidelockError ? error.message : "the token supplier failed";
+      this.#order({ kind: "no token", question, message });
     }
   }
 
@@ -144,36 +154,19 @@ async function attempt(handler: Handler, lease: Lease): Promise<Payload> {
 }
 
 /** A bundler may have left the thread's file out. The keeper then shares the program's loop. */
-function startKeeper(settings: ClusterSettings, onError: (error: unknown) => void): MessagePort {
+function startKeeper(cluster: ClusterSettings, onError: (error: unknown) => void): MessagePort {
   const { port1: keeper, port2: program } = new MessageChannel();
+  const { addresses, authorityPem, connectTimeoutMs } = cluster;
+  const token = typeof cluster.token === "string" ? cluster.token : undefined;
+  const settings: KeeperSettings = { addresses, authorityPem, token, connectTimeoutMs };
   const file = import.meta.url && new URL("./keeper-thread.js", import.meta.url);
-  if (!file || !existsSync(file)) {
+  if (file && existsSync(file)) {
+    const workerData: KeeperData = { program, settings };
+    new Thread(file, { workerData, transferList: [program], execArgv: ["--no-warnings"] }).on("error", onError).unref();
+  } else {
     keep(program, settings);
-    return keeper;
   }
-  const { addresses, authorityPem, token, connectTimeoutMs } = settings;
-  const tokens = typeof token === "function" ? serveTokens(token) : undefined;
-  const options = { addresses, authority: "", token: tokens ? "" : token, connectTimeoutMs };
-  const workerData: KeeperData = { program, options, authorityPem, tokens };
-  const transferList = tokens ? [program, tokens.port] : [program];
-  new Thread(file, { workerData, transferList, execArgv: ["--no-warnings"] }).on("error", onError).unref();
   return keeper;
-}
-
-function serveTokens(supplier: () => string): KeeperData["tokens"] {
-  const { port1: own, port2: port } = new MessageChannel();
-  const answered = new Int32Array(new SharedArrayBuffer(Int32Array.BYTES_PER_ELEMENT));
-  own.on("message", () => {
-    try {
-      own.postMessage({ token: supplier() } satisfies TokenAnswer);
-    } catch (error) {
-      own.postMessage({ error: String(error) } satisfies TokenAnswer);
-    }
-    Atomics.store(answered, 0, 1);
-    Atomics.notify(answered, 0);
-  });
-  own.unref();
-  return { port, answered };
 }
 
 function settleable<T>(): { promise: Promise<T>; resolve: (value: T) => void; reject: (error: unknown) => void } {

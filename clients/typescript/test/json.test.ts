@@ -47,3 +47,12 @@ test("all else travels whole", () => {
 test("a text that UTF-8 cannot hold is refused", () => {
   assert.throws(() => Payload.json('"\ud800"'), /surrogate/);
 });
+
+test("an integer that a number would round is not parsed", () => {
+  for (const text of ["9007199254740993", '{"id": [-12345678901234567890]}', "9".repeat(400)]) {
+    assert.throws(() => Payload.json(text).parse(), RangeError);
+  }
+  for (const text of ["9007199254740992", "123456789012345680000", '"9007199254740993"', "0.12345678901234567891"]) {
+    assert.deepEqual(Payload.json(text).parse(), JSON.parse(text));
+  }
+});

@@ -34,6 +34,8 @@ class Answers:
         # Why the session can start nothing more, if a rejection has left a gap in its numbers.
         self.gap_error: TidelockError | None = None
         self._gap_seq = 0
+        # How many operations the session's end has left in doubt.
+        self.doubts = 0
         self._window = window
         self._puts = puts
         self._listener = listener
@@ -99,6 +101,7 @@ class Answers:
                 if operation.word is None or not self._puts:
                     undone = operation.first_sent_at is None or rules_out(error, operation.seq)
                     operation.word = error if undone else doubt
+                    self.doubts += not undone
                 self._report(operation, operation.word)
 
     def note_gap(self, seq: int, cause: TidelockError) -> TidelockError:

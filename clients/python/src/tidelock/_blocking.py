@@ -305,9 +305,12 @@ class Tidelock:
         """
         return ERRANDS.run(_subscribers.seek(self._connection, port, client, to, where))
 
-    def forget(self, port: str, client: str) -> None:
-        """Erases a reader's name, with the items that it has not acknowledged. A log then keeps nothing more for it."""
-        ERRANDS.run(_subscribers.forget(self._connection, port, client))
+    def forget(self, port: str, client: str) -> bool:
+        """Erases a reader's name, with the items that it has not acknowledged. A log then keeps nothing more for it.
+
+        Returns False if the port did not know the name.
+        """
+        return ERRANDS.run(_subscribers.forget(self._connection, port, client))
 
     def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name.

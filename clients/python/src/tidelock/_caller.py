@@ -1,8 +1,9 @@
 """Matches replies with calls. All of it runs on one event loop."""
 
 import asyncio
+import json
+import re
 import time
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, cast
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
 
 Unawaited = Callable[[Completed], object]
 _NO_REQUEST = 0
+_STRING_OR_BRACKET = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|[\[\]{}]')
 
 
 class NoReplyError(Exception):
@@ -44,13 +46,8 @@ class Caller:
         self._writer = writer
         self._reader = reader
         self._unawaited = unawaited
+        # By their requests' numbers. The network's thread may add one, when a put gets its number late.
         self._awaited: dict[int, asyncio.Future[Payload]] = {}
-        # A put's outcome tells its seq, and its reply may overtake that. So calls are counted, and a reply that nobody
-        # awaits is held until all calls that had begun by then know their numbers.
-        self._begun = 0
-        self._unnumbered: dict[int, None] = {}
-        self._held: dict[int, Completed] = {}
-        self._held_until: deque[tuple[int, int]] = deque()
         self._failure: TidelockError | None = None
         self._taking = asyncio.create_task(self._take())
 
@@ -60,23 +57,30 @@ class Caller:
             raise self._failure
         payload = to_payload(value)
         deadline = None if timeout is None else time.monotonic() + timeout
-        turn = self._begun = self._begun + 1
         reply: asyncio.Future[Payload] = asyncio.Future()
-        self._unnumbered[turn] = None
+        number = _NO_REQUEST
+
+        def await_reply(seq: int) -> None:
+            nonlocal number
+            number = seq
+            self._awaited[seq] = reply
+
         try:
-            put = await self._writer.put(payload, timeout)
-            number = self._await_reply(put, reply)
-        finally:
-            del self._unnumbered[turn]
-            self._release_held()
-        try:
-            if deadline is None or reply.done():
-                return await reply
-            return await asyncio.wait_for(reply, deadline - time.monotonic())
-        except asyncio.TimeoutError:
-            raise self._no_reply(put, "has no reply yet, and may still be carried out") from None
+            put = await self._writer._put(payload, timeout, await_reply)
+            if isinstance(put, Refused):
+                raise self._no_reply(put, f"was refused: {put.reason}")
+            if self._failure is not None and not reply.done():
+                raise self._failure
+            try:
+                if deadline is None or reply.done():
+                    return await reply
+                return await asyncio.wait_for(reply, deadline - time.monotonic())
+            except asyncio.TimeoutError:
+                raise self._no_reply(put, "has no reply yet, and may still be carried out") from None
         finally:
             self._awaited.pop(number, None)
+            if reply.done() and not reply.cancelled():
+                reply.exception()  # If the put has failed too, only that error is raised.
 
     async def close(self) -> None:
         """Calls that still wait fail as CLOSED. Their replies stay in the mailbox, for the name's next caller."""
@@ -91,19 +95,6 @@ class Caller:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _await_reply(self, put: Outcome, reply: asyncio.Future[Payload]) -> int:
-        if isinstance(put, Refused):
-            raise self._no_reply(put, f"was refused: {put.reason}")
-        number = put.seq
-        if (early := self._held.pop(number, None)) is not None:
-            reply.set_result(early.item)
-            self._acknowledge(early)
-        elif self._failure is not None:
-            raise self._failure
-        else:
-            self._awaited[number] = reply
-        return number
-
     async def _take(self) -> None:
         try:
             async for taken in self._reader:
@@ -111,7 +102,7 @@ class Caller:
             self._failure = TidelockError(Code.CLOSED, "the caller was closed")
         except TidelockError as error:
             self._failure = in_doubt(error)
-        for reply in self._awaited.values():
+        for reply in list(self._awaited.values()):
             if not reply.done():
                 reply.set_exception(self._failure)
 
@@ -120,17 +111,8 @@ class Caller:
         if (reply := self._awaited.pop(number, None)) is not None and not reply.done():
             reply.set_result(taken.item)
             self._acknowledge(taken)
-        elif self._unnumbered and number not in self._held:
-            self._held[number] = taken
-            self._held_until.append((self._begun, number))
         else:
             self._pass_on(taken)
-
-    def _release_held(self) -> None:
-        oldest = next(iter(self._unnumbered), self._begun + 1)
-        while self._held_until and self._held_until[0][0] < oldest:
-            if (taken := self._held.pop(self._held_until.popleft()[1], None)) is not None:
-                self._pass_on(taken)
 
     def _pass_on(self, taken: Completed) -> None:
         try:
@@ -148,8 +130,8 @@ class Caller:
             self._reader.acknowledge(taken)
 
     def _request_of(self, reply: Payload) -> int:
-        with suppress(ValueError, RecursionError):
-            if (stamp := _stamp_in(reply.parse())) is not None and (seq := cast(float, stamp["seq"])) % 1 == 0:
+        with suppress(ValueError):
+            if (stamp := _stamp_in(_top_of(reply.data))) is not None and (seq := cast(float, stamp["seq"])) % 1 == 0:
                 return int(seq)
         return _NO_REQUEST
 
@@ -157,9 +139,22 @@ class Caller:
         return NoReplyError(f"call {put.seq} at {self._writer.port} {what}", put.seq, isinstance(put, Refused))
 
 
+def _top_of(text: bytes) -> object:
+    """At least the two outer levels of a JSON text, however deep it is."""
+    with suppress(RecursionError):
+        return json.loads(text, parse_int=float)
+    kept, start, depth = [], 0, 0
+    for token in _STRING_OR_BRACKET.finditer(text):
+        if token[0] in b"[{" and (depth := depth + 1) == 3:
+            kept += [text[start:token.start()], b"null"]
+        elif token[0] in b"]}" and (depth := depth - 1) == 2:
+            start = token.end()
+    return json.loads(b"".join([*kept, text[start:]]), parse_int=float)
+
+
 def _stamp_in(reply: object) -> dict[str, object] | None:
     """Its `job`, as in what leaves a `jobs`, or else the reply itself, whichever has a `seq`."""
     for stamp in (reply.get("job"), reply) if isinstance(reply, dict) else ():
-        if isinstance(stamp, dict) and type(stamp.get("seq")) in (int, float):
+        if isinstance(stamp, dict) and isinstance(stamp.get("seq"), float):
             return stamp
     return None

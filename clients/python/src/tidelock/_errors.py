@@ -82,6 +82,11 @@ def rules_out(error: TidelockError, seq: int) -> bool:
     return isinstance(error, ErasedError) and seq >= error.next_seq
 
 
+def disowns_items(error: TidelockError) -> bool:
+    """Whether the items that a reader holds are no longer its own to give, once this has ended it."""
+    return error.code in (Code.SUPERSEDED, Code.FORGOTTEN, Code.OTHER_CLUSTER)
+
+
 def in_doubt(error: TidelockError) -> TidelockError:
     """What the end of a session by this error means for an operation that was sent and not answered."""
     if error.code is Code.FORGOTTEN:

@@ -3,30 +3,41 @@
 A take belongs to one partition. A named reader has one at each for every caller, and keeps the surplus for its next
 callers or its name's next session. Any other has no more takes than callers, which `Rounds` moves about. Either way a
 caller is refused for its timeout only when every partition has had nothing to give since then.
+
+Before a `lossy` or a priority, a step passes over a reader that is not there. So at such a port the takes must stand:
+they wait at every partition, with no timeout. A reader that has nowhere to keep the surplus is rejected.
 """
 
 import asyncio
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from functools import partial
 
-from tidelock._errors import TidelockError
-from tidelock._rounds import Rounds
+from tidelock._errors import Code, TidelockError, disowns_items
+from tidelock._rounds import ROUND_SECONDS, Rounds
 from tidelock._session import Session
 from tidelock._source import Source
 from tidelock._threads import LOCK
 from tidelock._ticker import TICK_SECONDS
-from tidelock._values import Refused, Unknown
+from tidelock._values import Completed, Refused, Unknown
 from tidelock._window import CANCELLED, GRACE_SECONDS, NEVER, Call, Word
 
 _TIMEOUT = Refused(0, "timeout")
 
 
 class Gathering:
-    def __init__(self, sessions: list[Session]) -> None:
+    def __init__(self, port: str, sessions: list[Session]) -> None:
+        self._port = port
         self._loop = asyncio.get_running_loop()
         self._sources = [Source(session) for session in sessions]
-        self._rounds = Rounds(self._sources) if sessions[0].options.forget_on_close else None
+        self._rounds = Rounds(self._sources)
+        self._takes_ahead = not sessions[0].options.forget_on_close
+        # Whether it has been told to take ahead, and so to risk a surplus.
+        self._has_taken_ahead = False
+        # Gets the items that come for no caller, on the loop.
+        self._on_surplus: Callable[[Completed], None] | None = None
+        self._last_caller_left_at = -NEVER
         # Each with what it hears unless a take that is out brings an item. Until it has that, it gets new takes.
         self._waiting: OrderedDict[Call, Word | None] = OrderedDict()
         # Those that may have an item which nobody has claimed, in the order of their turns.
@@ -41,14 +52,22 @@ class Gathering:
     def callers(self) -> int:
         return len(self._waiting)
 
+    def serve_worker(self, on_surplus: Callable[[Completed], None], limit: Callable[[int], int]) -> None:
+        """Each partition may have only `limit` takes at a time. Call `place_takes` when that grows."""
+        self._on_surplus = on_surplus
+        for source in self._sources:
+            source.limit = partial(limit, source.session.window.partition)
+
     def take(self, call: Call) -> None:
-        if self._failure is not None:
-            raise TidelockError(self._failure.code, self._failure.message)
-        self._waiting[call] = None
+        """After a failure, it gives the items that it has, and those of the takes that are still out."""
+        if (failure := self._failure) is not None and not self._has_more(failure):
+            raise TidelockError(failure.code, failure.message)
+        self._waiting[call] = failure
         self._hand_out()
         self._advance_soon()
 
     def take_ahead(self, count: int) -> None:
+        self._has_taken_ahead = True
         for source in self._sources:
             self._owed[source] = self._owed.get(source, 0) + count
             self._on_progress(source)
@@ -69,16 +88,41 @@ class Gathering:
         deadlines = [call.deadline for call, word in self._waiting.items() if word is None]
         overdue = max((each for each in deadlines if each <= now), default=-NEVER)
         deadline = min((each for each in deadlines if each > now), default=NEVER)
-        if self._rounds is not None:
+        if not deadlines:
+            return
+        stands = self._must_stand()
+        if not (stands or self._takes_ahead):
             if (spare := len(deadlines) - self._live_takes(now)) > 0:
                 self._rounds.place(len(deadlines), spare, now, overdue, deadline)
-            return
+        elif not (self._takes_ahead or self._has_taken_ahead or self._on_surplus):
+            self._reject()
+        elif stands and max(deadlines) > now:
+            self._place_at_each(len(deadlines), now, -NEVER, NEVER)
+        else:
+            self._place_at_each(len(deadlines), now, overdue, deadline)
+
+    def _place_at_each(self, callers: int, now: float, overdue: float, ends_at: float) -> None:
         for source in self._sources:
             verdict_is_due = source.empty_at < overdue
             if verdict_is_due and source.waits_past(now):
                 source.cancel(now)  # They were started for a more patient caller.
-            if len(deadlines) > len(source.takes) and source.room(now) > 0:
-                source.take(len(deadlines) - len(source.takes), now if verdict_is_due else deadline)
+            if callers > len(source.takes) and (room := source.room(now)) > 0:
+                source.take(min(room, callers - len(source.takes)), now if verdict_is_due else ends_at)
+
+    def _must_stand(self) -> bool:
+        return any(source.session.saves_requests for source in self._sources)
+
+    def _reject(self) -> None:
+        cause = f"a lossy or a priority at {self._port} passes over a reader that does not wait at all its partitions"
+        advice = "so give the reader a name, or have it take all that comes"
+        why = f"{cause}. That may bring more items than were asked for, {advice}"
+        self.end_all(TidelockError(Code.BAD_REQUEST, why))
+
+    def _has_more(self, failure: TidelockError) -> bool:
+        sessions = [source.session for source in self._sources]
+        if disowns_items(failure) or any(session.is_closed for session in sessions):
+            return False
+        return any(map(Session.has_items_to_give, sessions)) or self._live_takes(time.monotonic()) > 0
 
     def _on_progress(self, source: Source) -> None:
         session = source.session
@@ -99,17 +143,22 @@ class Gathering:
 
     def _hand_out(self) -> None:
         """The session tells the caller, so that it also takes the item back if the caller gives up."""
-        while self._waiting and self._stocked:
+        while self._stocked and (self._waiting or self._on_surplus):
             source = next(iter(self._stocked))
-            if source.session.takers.unclaimed:
-                source.session.takers.add(self._waiting.popitem(last=False)[0])
+            takers = source.session.takers
+            if not (takers.holds_items() or (takers.unclaimed and source.session.is_open())):
+                del self._stocked[source]
+            elif self._on_surplus is not None and all(self._waiting.values()):
+                if isinstance(word := takers.unclaimed.popitem(last=False)[1], Completed):
+                    self._loop.call_soon_threadsafe(self._on_surplus, word)
+            else:
+                takers.add(self._waiting.popitem(last=False)[0])
                 source.session.flush()
                 self._stocked.move_to_end(source)
-            else:
-                del self._stocked[source]
+                self._last_caller_left_at = time.monotonic()
 
     def _advance_soon(self) -> None:
-        if self._waiting and not self._advance_due:
+        if (self._waiting or self._on_surplus) and not self._advance_due:
             self._advance_due = True
             self._loop.call_soon_threadsafe(self._advance)
 
@@ -120,16 +169,33 @@ class Gathering:
             now = time.monotonic()
             for call in [call for call, word in self._waiting.items() if word is None and now >= call.deadline]:
                 self._judge(call, now)
-            # Without taking ahead, a caller stays while a take could bring an item that nobody else would want.
-            takes = 0 if self._rounds is None else self._live_takes(now)
-            for call, word in list(self._waiting.items()):
-                if word is not None and len(self._waiting) > takes:
-                    self._tell(call, word)
+            self._release(now)
             self.place_takes()
-            timed = self._rounds is not None
-            if not self._timer_set and any(timed or call.deadline != NEVER for call in self._waiting):
+            if self._needs_timer(now) and not self._timer_set:
                 self._timer_set = True
                 self._loop.call_later(TICK_SECONDS, self._on_timer)
+
+    def _release(self, now: float) -> None:
+        """A caller stays while a take could bring an item that nobody else would want, or that precedes an error."""
+        ending = [(call, word) for call, word in self._waiting.items() if word is not None]
+        if not ending:
+            return
+        takes = 0 if len(ending) < len(self._waiting) and self._must_stand() else self._live_takes(now)
+        for call, word in ending:
+            if len(self._waiting) > takes or (self._takes_ahead and not isinstance(word, TidelockError)):
+                self._tell(call, word)
+
+    def _needs_timer(self, now: float) -> bool:
+        if self._waiting:
+            goes_round = not (self._takes_ahead or self._must_stand())
+            return goes_round or any(word or call.deadline != NEVER for call, word in self._waiting.items())
+        # A busy worker's standing takes would get jobs that an idle one could do.
+        standing = [source for source in self._sources if source.waits_past(now)] if self._on_surplus else []
+        if now - self._last_caller_left_at < ROUND_SECONDS:
+            return bool(standing)
+        for source in standing:
+            source.cancel(now)
+        return False
 
     def _on_timer(self) -> None:
         self._timer_set = False
@@ -137,6 +203,8 @@ class Gathering:
 
     def _judge(self, call: Call, now: float) -> None:
         """Ends a wait whose time is up, once no partition that answers has anything more to say."""
+        for source in self._sources:
+            source.judge_by_silence(now)
         unasked = [source for source in self._sources if source.empty_at < call.deadline]
         if not unasked:
             self._waiting[call] = _TIMEOUT
@@ -144,7 +212,7 @@ class Gathering:
             # At a log, the others may only be waiting for one that has not opened.
             unasked.sort(key=lambda source: source.session.has_opened)
             stuck = unasked[0].session
-            full = stuck.has_opened and not unasked[0].is_silent(now)
+            full = stuck.has_opened and not unasked[0].takes
             why = "has too many unacknowledged items" if full else "has not answered"
             self._tell(call, Unknown(0, f"partition {stuck.window.partition} {why}", stuck.window.partition))
 

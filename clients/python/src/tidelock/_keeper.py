@@ -1,7 +1,7 @@
 """A process that takes jobs, renews their leases and reports for one connection's workers.
 
 Only their handlers run in the user's program, where any of them can keep the interpreter's lock for longer than a
-lease. The keeper ends with that program.
+lease. So the keeper's loop never waits for that program, and ends with it.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from tidelock._channel import Channel
+from tidelock._errors import TidelockError
 from tidelock._lease import Lease
 from tidelock._options import ClusterOptions
 from tidelock._ports import Connection
@@ -25,6 +26,7 @@ from tidelock._values import Payload
 from tidelock._worker import WorkerTasks
 
 _LOOK_SECONDS = 0.1
+_TOKEN_SECONDS = 1
 
 
 class Keeper:
@@ -33,6 +35,9 @@ class Keeper:
         self._numbers = itertools.count()
         self._unanswered: dict[int, Future[Any]] = {}
         self._connection: Connection | None = None
+        # The latest that the program's function has given, if it has one.
+        self._token = ""
+        self._refreshing: asyncio.Task[None] | None = None
         self._workers: dict[int, tuple[WorkerTasks, asyncio.Task[None]]] = {}
 
     def serve(self) -> None:
@@ -40,6 +45,8 @@ class Keeper:
         self._channel.listen(self._hear)
 
     async def close(self) -> None:
+        if self._refreshing is not None:
+            self._refreshing.cancel()
         if self._connection is not None:
             await self._connection.close()
         self._channel.close()
@@ -54,6 +61,19 @@ class Keeper:
     def tell(self, news: str, worker: int, *details: object) -> None:
         self._channel.send(news, worker, *details)
 
+    async def renew_token(self) -> bool:
+        """Returns whether the program has a function for that, once it has answered. Raises if the function does."""
+        if self._refreshing is not None:
+            self._token = await asyncio.wrap_future(self.ask("token"))
+        return self._refreshing is not None
+
+    async def _refresh_token(self) -> None:
+        """A new stream may be needed while the program is busy, and then has the last token from before."""
+        while True:
+            await asyncio.sleep(_TOKEN_SECONDS)
+            with suppress(TidelockError):
+                await self.renew_token()
+
     async def stand_still_with(self, program_status: Path) -> None:
         """A program that is stopped, as by SIGSTOP, must lose its jobs. Only Linux tells. A terminal stops both."""
         with suppress(OSError):
@@ -66,7 +86,6 @@ class Keeper:
                     time.sleep(_LOOK_SECONDS)
 
     def _hear(self, order: str, number: int, *details: Any) -> None:
-        # The loop may be waiting for a token, so answers do not pass through it.
         if order == "answer":
             answer = self._unanswered.pop(number)
             (answer.set_exception if isinstance(details[0], Exception) else answer.set_result)(details[0])
@@ -83,14 +102,15 @@ class Keeper:
     def _start(self, number: int, options: ClusterOptions, work: str, result: str, concurrency: int) -> None:
         if self._connection is None:
             if not isinstance(options.token, str):
-                options.token = lambda: str(self.ask("token").result())
+                options.token = lambda: self._token
+                self._refreshing = asyncio.create_task(self._refresh_token())
             self._connection = Connection(options)
-        worker = WorkerTasks(self._connection, work, result, _FarHandlers(self, number))
+        worker = WorkerTasks(self._connection, work, result, concurrency, _FarHandlers(self, number))
 
         async def run() -> None:
+            await self.renew_token()
             await worker.open()
-            self._channel.send("started", number)
-            await worker.run(concurrency)
+            await worker.run(lambda: self._channel.send("started", number))
 
         def tell_end(task: asyncio.Task[None]) -> None:
             del self._workers[number]
@@ -106,7 +126,13 @@ class _FarHandlers:
 
     async def attempt(self, lease: Lease) -> Payload:
         report = self._keeper.ask("attempt", self._worker, lease.job.item.data, lease.job.cancelled)
-        return Payload(await asyncio.wrap_future(report))
+        try:
+            return Payload(await asyncio.wrap_future(report))
+        except Exception as error:
+            return lease.failure(error)
+
+    async def renew_token(self) -> bool:
+        return await self._keeper.renew_token()
 
     def tell_cancelled(self, lease: Lease) -> None:
         self._keeper.tell("cancelled", self._worker, lease.job.ticket)

@@ -56,7 +56,8 @@ class Lease:
         match fields:
             case {"ticket": str(ticket), "job": value} if parts := _TICKET.fullmatch(ticket):
                 self.job = Job(ticket, fields.get("attempt", 0), item)
-                self.renewal_seconds = int(parts[3]) / 1000 / _RENEWALS_PER_LEASE
+                self.seconds = int(parts[3]) / 1000
+                self.renewal_seconds = self.seconds / _RENEWALS_PER_LEASE
                 # Whether it may have killed its last worker.
                 self.lapsed = int(parts[2], 16) >= 8
                 # With a lease of 0 in it, a ticket renews a retry without making it count.
@@ -83,9 +84,13 @@ class Lease:
         return to_payload(Payload(b'{"ticket":"%b","value":%b}' % (self.job.ticket.encode(), value.data)))
 
     def failure(self, error: BaseException) -> Payload:
-        if isinstance(error, RetryLater):
-            return self.error(str(error.message), min(error.delay, _MAX_RETRY_SECONDS))
-        return self.error(f"{type(error).__name__}: {error}")
+        """Raises nothing, whatever the error's own methods do."""
+        try:
+            if isinstance(error, RetryLater):
+                return self.error(str(error.message), min(error.delay, _MAX_RETRY_SECONDS))
+            return self.error(f"{type(error).__name__}: {error}")
+        except BaseException:
+            return self.error(type(error).__name__)
 
     def error(self, message: str, delay: float = 0) -> Payload:
         text = message[:_MAX_ERROR_CHARACTERS].encode(errors="replace").decode()

@@ -154,6 +154,14 @@ class Link:
         silent = min(stream.quiet_ticks, stream.still_ticks) >= _SUSPECT_TICKS
         return self._trouble.words_or(f"{stream.address} {'is silent' if silent else 'has not settled it'}")
 
+    def completed(self, seq: int) -> None:
+        """Each later stream has the port check that it still has that step."""
+        self._opening.completed_through = max(self._opening.completed_through, seq)
+
+    def is_answering(self) -> bool:
+        """Whether a leader has its stream, and has been heard of late."""
+        return self._current is not None and self._current.quiet_ticks < _SUSPECT_TICKS
+
     def is_calm(self) -> bool:
         """Whether ticks that expect no answers would do nothing."""
         if self._feed is not None and self._feed.has_news():
@@ -427,7 +435,9 @@ class Link:
     def _end_unless_passing(self, address: str, error: TidelockError) -> None:
         self._trouble.rejected(address, str(error), for_room=error.code is Code.TOO_MANY)
         renewable = error.code is Code.UNAUTHENTICATED and callable(self._servers.options.token)
-        if (error.code is Code.NOT_FOUND or renewable) and self._ever_opened:
+        # A partition may open long after its writer or reader has.
+        is_under_way = self._ever_opened or self._opening.partition_epoch != 0
+        if (renewable and is_under_way) or (error.code is Code.NOT_FOUND and self._ever_opened):
             self._rejected_by = address
             if self._rejected_since is None:
                 self._rejected_since = self._search_ticks

@@ -43,8 +43,9 @@ class ClusterOptions:
 
     def token_for(self, address: str) -> str:
         """A server may name any address. One without TLS that is not on loopback is dialled without the token."""
-        if not self.token or not self._is_private(address):
-            return ""
+        return self.fetch_token() if self.token and self._is_private(address) else ""
+
+    def fetch_token(self) -> str:
         try:
             return self.token if isinstance(self.token, str) else _clean(self.token())
         except Exception as error:
@@ -97,7 +98,7 @@ class SessionOptions:
         self.client = client or f"tmp-{uuid.uuid4()}"
         self.forget_on_close = client is None and not keep_outcomes
         self.resume = client is not None and not keep_outcomes
-        self.stays = client is not None
+        self.is_named = client is not None
         self.starting_at = starting_at
         self.window = window
         self.keep_outcomes = keep_outcomes
@@ -108,6 +109,11 @@ class SessionOptions:
         self.seek: wire.Seek | None = None
         # Whether its caller has stopped waiting for the opening.
         self.given_up = False
+
+    def may_end(self, other: "SessionOptions") -> bool:
+        """Whether both resume one name, at some partition that they share."""
+        apart = self.partitions and other.partitions and set(self.partitions).isdisjoint(other.partitions)
+        return self.resume and other.resume and self.client == other.client and not apart
 
     @staticmethod
     def for_worker() -> "SessionOptions":

@@ -1,8 +1,8 @@
 """The sessions of one writer or reader, one for each partition. A port without any counts as its own partition 0."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from tidelock._errors import Code, TidelockError
 from tidelock._gathering import Gathering
@@ -14,23 +14,41 @@ from tidelock._window import Call, Promise
 
 
 class _AllOf:
-    """Keeps a promise once so many sessions have. It is false if any of theirs is."""
+    """Keeps a promise once so many sessions have."""
 
     def __init__(self, promise: Promise, count: int) -> None:
         self._promise, self._left = promise, count
-        self._denied = False
 
     def done(self) -> bool:
         return self._promise.done()
 
     def set_result(self, result: object, /) -> None:
         self._left -= 1
-        self._denied |= result is False
         if self._left == 0:
-            self._promise.set_result(False if self._denied else result)
+            self._promise.set_result(result)
 
     def set_exception(self, error: BaseException, /) -> None:
         self._promise.set_exception(error)
+
+
+class _Receipt:
+    """One partition's part in a receipt. One that saves no requests speaks for all."""
+
+    def __init__(self, whole: Promise, session: Session, awaited: set[Session], patience: float | None) -> None:
+        self._whole, self._session, self._awaited, self._patience = whole, session, awaited, patience
+
+    def done(self) -> bool:
+        return self._whole.done()
+
+    def set_result(self, saved: object, /) -> None:
+        self._awaited.discard(self._session)
+        if not (saved and self._awaited):
+            self._whole.set_result(saved)
+        elif self._patience is not None:
+            self._session.call_later(self._patience, partial(self._session.tell, self._whole, True))
+
+    def set_exception(self, error: BaseException, /) -> None:
+        self._whole.set_exception(error)
 
 
 class Partitions:
@@ -45,7 +63,7 @@ class Partitions:
         self.routing = routing
         self.sessions = {session.window.partition: session for session in sessions}
         self.single = sessions[0] if len(sessions) == 1 else None
-        self.gathering = None if puts or self.single else Gathering(sessions)
+        self.gathering = None if puts or self.single else Gathering(port, sessions)
 
     def only(self) -> Session:
         """For whatever goes by a bare seq."""
@@ -127,13 +145,20 @@ class Partitions:
                 session.cancel()
 
     def receipt(self, promise: Promise) -> None:
+        """A partition that is down holds up a writer's if it has puts, and a reader's for the connect timeout."""
         with LOCK:
+            sessions = self.sessions.values()
+            awaited = {each for each in sessions if self.gathering or each.window.unsettled or each.putters.backlog}
             if self.gathering is not None:
                 self.gathering.place_takes()
-            self._ask_each(Session.receipt, promise)
+            for session in sessions:
+                patience = session.servers.options.connect_timeout if self.gathering else None
+                session.receipt(_Receipt(promise, session, awaited, patience))
 
     def save_done(self, promise: Promise) -> None:
-        self._ask_each(Session.save_done, promise)
+        each = promise if self.single else _AllOf(promise, len(self.sessions))
+        for session in self.sessions.values():
+            session.save_done(each)
 
     def end(self, error: TidelockError) -> None:
         for session in self.sessions.values():
@@ -141,11 +166,6 @@ class Partitions:
 
     async def close(self) -> None:
         await close_all(list(self.sessions.values()))
-
-    def _ask_each(self, ask: Callable[[Session, Promise], None], promise: Promise) -> None:
-        each = promise if self.single else _AllOf(promise, len(self.sessions))
-        for session in self.sessions.values():
-            ask(session, each)
 
 
 async def close_all(sessions: list[Session]) -> None:

@@ -96,7 +96,7 @@ class Connection:
             raise TidelockError(Code.CLOSED, "the connection is closed")
         # An earlier opening may have been given up. If it went on, it could reach the cluster last, and end this one.
         for earlier in [other for other in self._sessions if not other.opened.is_set() and other.port == port]:
-            if options.resume and earlier.options.resume and earlier.options.client == options.client:
+            if options.may_end(earlier.options):
                 earlier.end(TidelockError(Code.SUPERSEDED, f"{options.client} has opened {port} again"))
         session = Session(self._servers, port, options, puts, callers_loop, self._on_end, epoch, patient, enrolment)
         if session.failure is None:

@@ -38,6 +38,8 @@ class Putters:
         self._holds = holds
         # Puts that wait for room, each with the promise of its admission.
         self.backlog: deque[tuple[Payload, Call, Promise]] = deque()
+        # Of those among them whose callers have gone on. It counts only until the partition has opened.
+        self.unnumbered_bytes = 0
         self._held: OrderedDict[int, Call] = OrderedDict()
         # Puts that ended as unknown or whose callers stopped waiting, and those of them that are being repeated.
         self._set_aside: OrderedDict[int, Call] = OrderedDict()
@@ -60,6 +62,8 @@ class Putters:
                 raise TidelockError(Code.TOO_MANY, f"not sent: {advice}")
             del self._held[seq]
         call.seq = self._window.next
+        if call.on_numbered is not None:
+            call.on_numbered(call.seq)
         if self._holds:
             self._held[call.seq] = call
         self._window.add(Operation(value, call))
@@ -93,9 +97,11 @@ class Putters:
         """Its caller has stopped waiting. It is dropped if it has no seq yet, and may otherwise be repeated."""
         put.abandoned = True
         if self.backlog and self.backlog[0][1] is put:
-            self.backlog.popleft()
+            self._let_go(self.backlog.popleft())
         elif put.seq == 0:
-            self.backlog = deque(entry for entry in self.backlog if entry[1] is not put)
+            for entry in [entry for entry in self.backlog if entry[1] is put]:
+                self.backlog.remove(entry)
+                self._let_go(entry)
         else:
             self._keep_for_repeat(put)
 
@@ -104,6 +110,7 @@ class Putters:
             del self._repeats[seq]
 
     def cancel(self) -> None:
+        self.unnumbered_bytes = 0
         while self.backlog:
             _, call, admission = self.backlog.popleft()
             cancelled = replace(CANCELLED, partition=self._window.partition)
@@ -123,6 +130,7 @@ class Putters:
         refusal = Refused(0, f"not sent: partition {partition} is out of reach", partition)
         for entry in [entry for entry in self.backlog if isinstance(entry[2], Unnumbered) and entry[1].deadline <= now]:
             self.backlog.remove(entry)
+            self._let_go(entry)
             self._news.append((entry[2], refusal, None))
 
     def refuse_backlog(self, due_by: float, error: TidelockError) -> None:
@@ -142,6 +150,10 @@ class Putters:
             self._news.append((self._repeats.pop(seq).promise, word, put))
         elif not (put.told_unknown or put.abandoned):
             self._news.append((put.promise, word, put))
+
+    def _let_go(self, entry: tuple[Payload, Call, Promise]) -> None:
+        if isinstance(entry[2], Unnumbered):
+            self.unnumbered_bytes -= len(entry[0].data)
 
     def _keep_for_repeat(self, put: Call) -> None:
         self._set_aside[put.seq] = put

@@ -12,11 +12,11 @@ from collections.abc import Callable
 from tidelock._source import Source
 from tidelock._window import NEVER
 
-_ROUND_SECONDS = 0.2
+ROUND_SECONDS = 0.2
 # When no other partition could want the take.
-_REST_SECONDS = 10 * _ROUND_SECONDS
+_REST_SECONDS = 10 * ROUND_SECONDS
 # Time for the other parties of the last step to come again.
-_AGAIN_SECONDS = _ROUND_SECONDS / 10
+_AGAIN_SECONDS = ROUND_SECONDS / 10
 
 
 class Rounds:
@@ -33,14 +33,14 @@ class Rounds:
             return not source.takes and source.room(now) > 0
 
         def is_due(source: Source) -> bool:
-            return (source.empty_at < overdue or now - source.heard_at >= _ROUND_SECONDS) and is_idle(source)
+            return (source.empty_at < overdue or now - source.heard_at >= ROUND_SECONDS) and is_idle(source)
 
         def is_giving(source: Source) -> bool:
             return source.promise > 0 and source.room(now) > 0
 
         uncovered = list(filter(is_idle, sources))
         if covers := spare >= len(uncovered):
-            ends_at = min(deadline, now + (_REST_SECONDS if callers >= 2 * len(sources) else _ROUND_SECONDS))
+            ends_at = min(deadline, now + (_REST_SECONDS if callers >= 2 * len(sources) else ROUND_SECONDS))
             for source in uncovered:
                 source.take(1, now if source.empty_at < overdue else ends_at)
             spare -= len(uncovered)
@@ -58,13 +58,13 @@ class Rounds:
                 self._next_to_give, giver = to_give + 1, sources[to_give]
                 count = min(share, spare, giver.promise, giver.room(now))
                 giver.promise -= count
-                giver.take(count, min(deadline, now + (_ROUND_SECONDS if covers else _AGAIN_SECONDS)))
+                giver.take(count, min(deadline, now + (ROUND_SECONDS if covers else _AGAIN_SECONDS)))
                 spare -= count
             else:
                 break
-        number, gone = divmod(time.time(), _ROUND_SECONDS)
+        number, gone = divmod(time.time(), ROUND_SECONDS)
         while spare > 0 and overdue == -NEVER and (meeting := self._first(int(number), is_idle)) is not None:
-            sources[meeting].take(1, min(deadline, now + _ROUND_SECONDS - gone))
+            sources[meeting].take(1, min(deadline, now + ROUND_SECONDS - gone))
             spare -= 1
 
     def _first(self, start: int, is_wanted: Callable[[Source], bool]) -> int | None:

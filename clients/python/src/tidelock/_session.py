@@ -9,6 +9,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import copy
+import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -18,7 +19,7 @@ from tidelock._answers import Answers
 from tidelock._done import Done
 from tidelock._errands import ERRANDS, Batch
 from tidelock._enrolment import Enrolment, Member
-from tidelock._errors import Code, TidelockError
+from tidelock._errors import Code, TidelockError, disowns_items
 from tidelock._link import Link
 from tidelock._options import SessionOptions
 from tidelock._pacer import Pacer
@@ -81,7 +82,9 @@ class Session:
         if enrolment is not None:
             enrolment.flushes.append(self.flush)
         self.has_opened = False
-        self._unnumbered_bytes = 0
+        # Whether a step may rely on the absence of a request at its port, as of its latest stream.
+        self.saves_requests = False
+        self._leftovers_logged = False
         self._early_receipts: list[Promise] = []
         self._callers_loop = callers_loop
         self._on_end = on_end
@@ -90,7 +93,8 @@ class Session:
         self.lock = LOCK
         self.window = Window(0, index_in(port))
         self.news: News = []
-        self.putters = Putters(port, self.window, self.news, holds=options.resume)
+        # A caller has no repeat, and its next opening drops the outcomes.
+        self.putters = Putters(port, self.window, self.news, holds=options.resume and not options.renumbers)
         self.takers = Takers(self.window, self.news)
         self._callers: Putters | Takers = self.putters if puts else self.takers
         self.answers = Answers(self.window, puts, self._callers, self._may_reuse_seq, not options.keep_outcomes)
@@ -100,6 +104,8 @@ class Session:
         self.at_open = wire.Opened()
         self.failure: TidelockError | None = None
         self.closing_since: int | None = None
+        # Whether its program has closed it, which it may do after a failure too.
+        self.is_closed = False
         # Where done stays, if closing has left puts uncancelled.
         self._done_at_stop: int | None = None
         self._has_timeouts = False
@@ -125,7 +131,7 @@ class Session:
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
         opening.partition_epoch = partition_epoch
-        opening.stay = options.stays
+        opening.stay = options.is_named or (options.forget_on_close and not puts)
         opening.renumber = options.renumbers
         opening.confirm = options.ephemeral and not puts
         opening.throwaway = options.forget_on_close and not (puts or options.resume)
@@ -150,6 +156,14 @@ class Session:
         if (error := self.why_not_open()) is not None:
             raise TidelockError(error.code, error.message)
 
+    def has_items_to_give(self) -> bool:
+        """Those that came before an error are given before it. Needs the lock."""
+        error = self.failure or self.answers.gap_error
+        return self.takers.holds_items() and not (self.is_closed or (error is not None and disowns_items(error)))
+
+    def is_answering(self) -> bool:
+        return self._link.is_answering()
+
     def unreachable(self) -> TidelockError:
         place = f"{self.port} at {','.join(self.servers.options.addresses)}"
         return TidelockError(Code.UNREACHABLE, f"cannot open {place}: {self._link.trouble()}")
@@ -158,7 +172,8 @@ class Session:
         """Needs the lock."""
         if self.has_opened:
             return max(0, self.window.room()) + self.takers.spare()
-        return max(0, self.options.window - len(self.putters.backlog)) if self._unnumbered_bytes < MAX_PUT_BYTES else 0
+        fits = self.putters.unnumbered_bytes < MAX_PUT_BYTES
+        return max(0, self.options.window - len(self.putters.backlog)) if fits else 0
 
     def has_unnumbered_puts(self) -> bool:
         return not (self.opened.is_set() or self.options.forget_on_close) and bool(self.putters.backlog)
@@ -170,7 +185,7 @@ class Session:
             if call.deadline != NEVER:
                 self._has_timeouts = True
             if not self.has_opened and self.room() > 0:
-                self._unnumbered_bytes += len(value.data)
+                self.putters.unnumbered_bytes += len(value.data)
                 self.putters.backlog.append((value, call, Unnumbered(call.promise)))
                 return None
             if self.putters.backlog or self.window.room() <= 0:
@@ -221,7 +236,8 @@ class Session:
 
     def take(self, call: Call) -> None:
         with self.lock:
-            self.require_open()
+            if not self.has_items_to_give():
+                self.require_open()
             self._has_timeouts |= call.deadline != NEVER
             self.takers.add(call)
             self.flush()
@@ -310,6 +326,7 @@ class Session:
 
     def start_closing(self) -> None:
         with self.lock:
+            self.is_closed = True
             if self.closing_since is None and self.failure is None:
                 self.closing_since = self._ticks
                 self._closed_unopened = not self.opened.is_set()
@@ -331,10 +348,21 @@ class Session:
                 await asyncio.wait_for(self.opened.wait(), _LEAVE_TICKS * TICK_SECONDS)
         self.start_closing()
         await self.ended.wait()
+        self._log_leftovers()
         with self.lock:
             accounted_for, self._done_accounted_for = self._done_accounted_for, True
             if not (accounted_for or self._done.is_saved()):
                 raise TidelockError(Code.CLOSED, f"done may not be saved on {self.port}: {self.failure}")
+
+    def tell(self, promise: Promise, word: object) -> None:
+        """Keeps a promise where its caller waits, unless it has been kept."""
+        with self.lock:
+            self.news.append((promise, word, None))
+            self.flush()
+
+    def call_later(self, seconds: float, action: Callable[[], object]) -> None:
+        """On the loop, from any thread."""
+        self._loop.call_soon_threadsafe(self._loop.call_later, seconds, action)
 
     def flush(self) -> None:
         """Has the loop send what is unsent and keep the promises that are due. Needs the lock."""
@@ -366,6 +394,7 @@ class Session:
             self._check_in_due = True
             if self._enrolment is not None:
                 self._member = self._enrolment.join(self.window.partition, opened)
+            self.saves_requests = opened.saves_requests
             self._receipts.opened(opened)
             self.on_progress()
             self._ask_early_receipts()
@@ -450,6 +479,20 @@ class Session:
         self.ended.set()
         self._on_end(self)
 
+    def _log_leftovers(self) -> None:
+        """Nobody comes back under a throwaway name. A worker's jobs come again by themselves."""
+        options = self.options
+        if self._puts or not options.forget_on_close or options.ephemeral or self._leftovers_logged:
+            return
+        with self.lock:
+            self._leftovers_logged = True
+            items = sum(isinstance(take.word, Completed) for take in self.window.operations.values())
+        if (items or self.answers.doubts) and self.failure is not None and not disowns_items(self.failure):
+            left = f"{items} unacknowledged items and {self.answers.doubts} takes of unknown outcome"
+            command = f"tidelock collect {self.port} --client {options.client} --erase"
+            log = logging.getLogger("tidelock")
+            log.warning("%s leaves %s at %s. To get them: %s", options.client, left, self.port, command)
+
     def _ask_early_receipts(self) -> None:
         while self._early_receipts:
             self.receipt(self._early_receipts.pop())
@@ -457,8 +500,9 @@ class Session:
     def _apply(self, response: wire.Response) -> None:
         now, gap_error = time.monotonic(), self.answers.gap_error
         for run in response.completed:
+            self._link.completed(last_seq := run.first_seq + len(run.steps) - 1)
             if self._puts:
-                self._pacer.completed(run.first_seq + len(run.steps) - 1, response.request_gap_ms, now)
+                self._pacer.completed(last_seq, response.request_gap_ms, now)
             self._done.bytes_taken += self.answers.completed(run)
             self._back_off_ticks = 0
         for answer in response.not_completed:

@@ -57,7 +57,7 @@ async def _position(partitions: Partitions, index: int) -> Position | TidelockEr
     return Position(session.window.partition, session.at_open.offset, session.at_open.next_seq)
 
 
-async def forget(connection: Connection, port: str, client: str) -> None:
+async def forget(connection: Connection, port: str, client: str) -> bool:
     options = SessionOptions(client, None, MAX_WINDOW, False)
     options.forget_on_close = True
     try:
@@ -66,6 +66,8 @@ async def forget(connection: Connection, port: str, client: str) -> None:
         await connection.give_up(options)
     if not all(each.failure is not None and each.failure.code is Code.FORGOTTEN for each in sessions):
         raise TidelockError(Code.UNREACHABLE, f"{client} may not have been erased from {port}")
+    found = [each.at_open for each in sessions]
+    return any(each.next_seq > 1 or (each.subscribes and not each.is_stranger) for each in found)
 
 
 async def _open_each(connection: Connection, port: str, options: SessionOptions) -> list[Session]:

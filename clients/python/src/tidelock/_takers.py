@@ -41,6 +41,10 @@ class Takers:
         """How many callers can be served without a new take."""
         return max(0, len(self.unclaimed) + self._takes - len(self._waiting))
 
+    def holds_items(self) -> bool:
+        """Whether the next word is an item, or takes the place of one."""
+        return isinstance(next(iter(self.unclaimed.values()), None), (Completed, Refused))
+
     def add(self, call: Call) -> None:
         if self.unclaimed:
             self._tell(call, self.unclaimed.popitem(last=False)[1])

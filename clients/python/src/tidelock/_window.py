@@ -5,6 +5,7 @@ it is reported, and a take once its item is acknowledged.
 """
 
 import math
+from collections.abc import Callable
 from typing import Any, Protocol
 
 from tidelock import _ports_pb2 as wire
@@ -47,13 +48,15 @@ CANCELLED = Refused(0, "cancelled")
 class Call:
     """One caller's wait for one put or take."""
 
-    __slots__ = ("promise", "deadline", "seq", "word", "cancelled", "abandoned", "told_unknown")
+    __slots__ = ("promise", "deadline", "seq", "word", "cancelled", "abandoned", "told_unknown", "on_numbered")
 
     def __init__(self, promise: Promise, deadline: float) -> None:
         self.promise = promise
         self.deadline = deadline
         # A put's number, once it has one.
         self.seq = 0
+        # Hears that number under the lock, before the put is sent.
+        self.on_numbered: Callable[[int], None] | None = None
         self.word: Word | None = None
         self.cancelled = self.abandoned = self.told_unknown = False
 

@@ -1,16 +1,20 @@
 """Takes the jobs of a `jobs` buffer for handlers that run elsewhere. It lives on a keeper's network loop.
 
-Each of `concurrency` tasks takes a job, has it handled while it renews the lease, and reports. A worker keeps nothing
-that matters: the buffer gives a job again if no report comes, and ignores a second. So a take is acknowledged at once,
-and a session that ends is replaced.
+It has a take for each idle handler. Each job's task has it handled while it renews the lease, and reports. A worker
+keeps nothing that matters: the buffer gives a job again if no report comes, and ignores a second. So a take is
+acknowledged at once, and a session that ends is replaced.
 
 A job whose lease ran out may have killed its worker, so it runs by itself, and only then is its attempt confirmed.
-Meanwhile the worker takes nothing, and holds the other jobs that it has got.
+Meanwhile the worker takes nothing, and holds the other jobs that it has got. It also holds, and renews, those that
+partitions give in surplus. Whatever waits for one partition holds up only that partition's jobs.
 """
 
 import asyncio
 import time
-from contextlib import suppress
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Protocol, cast
 
 from tidelock._answers import is_behind_rejection
@@ -19,8 +23,10 @@ from tidelock._lease import Lease
 from tidelock._options import SessionOptions
 from tidelock._partitions import Partitions
 from tidelock._ports import Connection, new_call
+from tidelock._threads import LOCK
 from tidelock._ticker import TICK_SECONDS
 from tidelock._values import Completed, Outcome, Payload
+from tidelock._window import GRACE_SECONDS
 
 _CLOSE_SECONDS = 5
 # Why the renewal of a cancelled job is refused.
@@ -37,14 +43,17 @@ class Handlers(Protocol):
     def tell_cancelled(self, lease: Lease) -> None:
         """Lets its handler know, if that runs."""
 
+    async def renew_token(self) -> bool:
+        """Returns whether their program has a function for tokens, once that has given another."""
+
 
 class _Reopening:
     """A session on one port, which is replaced under a new name when it ends."""
 
     session: Partitions
 
-    def __init__(self, connection: Connection, port: str, puts: bool) -> None:
-        self._connection, self._port, self._puts = connection, port, puts
+    def __init__(self, connection: Connection, port: str, puts: bool, handlers: Handlers) -> None:
+        self._connection, self._port, self._puts, self._handlers = connection, port, puts, handlers
         self._turn = asyncio.Lock()
         self._failure: TidelockError | None = None
         self._retiring: set[asyncio.Task[None]] = set()
@@ -62,12 +71,21 @@ class _Reopening:
                 await asyncio.sleep(TICK_SECONDS)
                 try:
                     failed = self.session
-                    await self.open()
+                    await self._open_again()
                     self._retiring.add(retiring := asyncio.create_task(_retire(failed)))
                     retiring.add_done_callback(self._retiring.discard)
                 except TidelockError as error:
                     self._failure = None if error.code in (Code.UNREACHABLE, Code.TOO_MANY) else error
         return self.session
+
+    async def _open_again(self) -> None:
+        """A token that has expired while the program was busy says nothing of the next."""
+        try:
+            await self.open()
+        except TidelockError as error:
+            if not (error.code is Code.UNAUTHENTICATED and await self._handlers.renew_token()):
+                raise
+            await self.open()
 
 
 async def _retire(failed: Partitions) -> None:
@@ -78,10 +96,18 @@ async def _retire(failed: Partitions) -> None:
 
 
 class WorkerTasks:
-    def __init__(self, connection: Connection, work: str, result: str, handlers: Handlers) -> None:
-        self._work = _Reopening(connection, work, puts=False)
-        self._results = _Reopening(connection, result, puts=True)
+    def __init__(self, connection: Connection, work: str, result: str, concurrency: int, handlers: Handlers) -> None:
+        self._work = _Reopening(connection, work, False, handlers)
+        self._results = _Reopening(connection, result, True, handlers)
         self._handlers = handlers
+        self._concurrency = concurrency
+        self._idle_handlers = asyncio.Semaphore(concurrency)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._prepared: Partitions | None = None
+        # Its takes that are out, and its jobs that have a handler or wait for one.
+        self._takes = self._held = 0
+        # Each job's partition, from its take until its report is answered.
+        self._unfinished = Counter[int]()
         self._closing = asyncio.Event()
         self._failure: Exception | None = None
         self._running = self._lapsed = 0
@@ -107,80 +133,156 @@ class WorkerTasks:
         if hasattr(self._work, "session"):
             self._work.session.end(TidelockError(Code.CLOSED, "the worker's program is stopped"))
 
-    async def run(self, concurrency: int) -> None:
+    async def run(self, on_start: Callable[[], None]) -> None:
         """Returns once it has been closed, and raises if it stopped by itself."""
-        tasks = {asyncio.create_task(self._serve()) for _ in range(concurrency)}
         try:
+            self._top_up()
+            await self._await_receipt()
+            on_start()
             await self._closing.wait()
             self._work.session.cancel()
             self._busy_at = time.monotonic()
-            while tasks and (self._running or time.monotonic() < self._busy_at + _CLOSE_SECONDS):
-                _, tasks = await asyncio.wait(tasks, timeout=0.5)
+            while self._tasks and (self._running or time.monotonic() < self._busy_at + _CLOSE_SECONDS):
+                await asyncio.wait(self._tasks, timeout=0.5)
         finally:
             self._closing.set()
-            for task in tasks:
+            for task in self._tasks:
                 task.cancel()
             await asyncio.gather(self._work.session.close(), self._results.session.close())
         if self._failure is not None:
             raise self._failure
 
-    async def _serve(self) -> None:
-        """One report may be on its way during the next job. More would pile up while their leases run out."""
-        reports: list[asyncio.Task[None]] = []
-        try:
-            while lease := await self._take():
-                if (report := await self._handle(lease)) is not None:
-                    reports.append(asyncio.create_task(self._report(lease, report)))
-                if len(reports) > 1:
-                    await reports.pop(0)
-            await asyncio.gather(*reports)
-        except Exception as error:
+    async def _await_receipt(self) -> None:
+        """Of its first takes, for as long as an opening may take. They tell of any error themselves."""
+        await asyncio.sleep(0)
+        work, saved = self._work.session, asyncio.Future[bool]()
+        work.receipt(saved)
+        with suppress(TidelockError, asyncio.TimeoutError):
+            await asyncio.wait_for(saved, next(iter(work.sessions.values())).servers.options.connect_timeout)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and isinstance(error := task.exception(), Exception):
             self._fail(error)
-            await asyncio.gather(*reports)
-        finally:
-            for unfinished in reports:
-                unfinished.cancel()
+        self._top_up()
 
     def _fail(self, error: Exception) -> None:
         if not self._closing.is_set():
             self._failure = error
             self._closing.set()
 
-    async def _take(self) -> Lease | None:
-        """None once the worker is closing."""
-        while not self._closing.is_set():
-            if self._lapsed:
-                await self._none_lapsed.wait()
-                continue
+    def _top_up(self) -> None:
+        if self._closing.is_set() or self._lapsed:
+            return
+        room = self._concurrency - self._held
+        if self._work.session.gathering is None:
+            room = min(room, self._room_beside(self._unfinished.total()))
+        while self._takes < room:
+            self._takes += 1
+            self._spawn(self._take())
+
+    def _room_beside(self, unfinished_jobs: int) -> int:
+        """Each handler's last report may be on its way during its next job. More would pile up as their leases end."""
+        return 2 * self._concurrency - unfinished_jobs
+
+    async def _take(self) -> None:
+        try:
             session = self._work.session
             if not session.is_open():
                 await self._work.ready()
-                continue
-            outcome: asyncio.Future[Outcome] = asyncio.Future()
-            call = new_call(outcome, None)
-            try:
-                session.take(call)
-                told = await outcome
-            except TidelockError:
-                await asyncio.sleep(TICK_SECONDS)
-                continue
-            if isinstance(taken := session.claim(call, told), Completed):
-                return _accept(session, taken)
-        return None
+            elif not (self._closing.is_set() or self._lapsed):
+                await self._take_at(session)
+        finally:
+            self._takes -= 1
 
-    async def _handle(self, lease: Lease) -> Payload | None:
-        renewing = asyncio.create_task(self._renew(lease))
+    async def _take_at(self, session: Partitions) -> None:
+        if session.gathering is not None and self._prepared is not session:
+            self._prepared = session
+            session.gathering.serve_worker(
+                partial(self._accept, session), lambda partition: self._room_beside(self._unfinished[partition])
+            )
+        outcome: asyncio.Future[Outcome] = asyncio.Future()
+        call = new_call(outcome, None)
         try:
-            if lease.lapsed:
-                return await self._attempt_alone(lease)
+            session.take(call)
+            told = await outcome
+        except TidelockError:
+            await asyncio.sleep(TICK_SECONDS)
+            return
+        if isinstance(taken := session.claim(call, told), Completed):
+            self._accept(session, taken)
+
+    def _accept(self, partitions: Partitions, taken: Completed) -> None:
+        session = partitions.get(taken.partition)
+        try:
+            lease = Lease(taken.item)
+        except (ValueError, RecursionError):
+            command = f"tidelock collect {session.port} --client {session.options.client}"
+            cause = f"{session.port} is not the work of a jobs buffer. To get back what was taken, run: {command}"
+            self._fail(TidelockError(Code.BAD_REQUEST, cause))
+            return
+        with LOCK:
+            session.release([taken.seq])
+        self._held += 1
+        self._unfinished[taken.partition] += 1
+        self._spawn(self._serve(lease, taken.partition))
+
+    async def _serve(self, lease: Lease, partition: int) -> None:
+        try:
+            renewing = asyncio.create_task(self._renew(lease))
+            try:
+                report = await (self._handle_lapsed(lease) if lease.lapsed else self._handle(lease))
+            finally:
+                renewing.cancel()
+                self._held -= 1
+            self._top_up()
+            if report is not None and (refusal := await self._put(report)) is not None:
+                await self._put(lease.error(f"the report was refused: {refusal}"))
+        finally:
+            was_full = self._room_beside(self._unfinished[partition]) <= self._concurrency
+            self._unfinished[partition] -= 1
+            if was_full and (gathering := self._work.session.gathering) is not None:
+                with LOCK:
+                    gathering.place_takes()
+
+    async def _handle(self, lease: Lease) -> Payload:
+        async with self._idle_handlers:
             while self._lapsed:
                 await self._none_lapsed.wait()
             return await self._attempt(lease)
-        finally:
-            renewing.cancel()
 
-    async def _attempt_alone(self, lease: Lease) -> Payload | None:
-        """A worker that closes leaves the job to others, which costs it no try."""
+    async def _handle_lapsed(self, lease: Lease) -> Payload | None:
+        """A worker that closes leaves the job to others, which costs it no try until it is confirmed."""
+        async with self._alone():
+            await self._handlers.hear()
+            if self._closing.is_set():
+                return None
+            confirming = asyncio.create_task(self._extend(lease, lease.confirmation()))
+            try:
+                await asyncio.wait([confirming], timeout=GRACE_SECONDS if self._work.session.gathering else None)
+            except asyncio.CancelledError:
+                confirming.cancel()
+                raise
+            if confirming.done():
+                confirming.result()
+                return await self._attempt(lease)
+        # It stands aside until its partition answers.
+        self._held -= 1
+        try:
+            self._top_up()
+            await confirming
+        finally:
+            self._held += 1
+        async with self._alone():
+            return await self._attempt(lease)
+
+    @asynccontextmanager
+    async def _alone(self) -> AsyncIterator[None]:
         self._lapsed += 1
         if self._lapsed == 1:
             self._none_lapsed.clear()
@@ -189,11 +291,7 @@ class WorkerTasks:
             async with self._sole_turn:
                 while self._running:
                     await self._none_running.wait()
-                await self._handlers.hear()
-                if self._closing.is_set():
-                    return None
-                await self._extend(lease, lease.confirmation())
-                return await self._attempt(lease)
+                yield
         finally:
             self._lapsed -= 1
             if not self._lapsed:
@@ -223,13 +321,6 @@ class WorkerTasks:
             lease.job.cancelled = True
             self._handlers.tell_cancelled(lease)
 
-    async def _report(self, lease: Lease, report: Payload) -> None:
-        try:
-            if (refusal := await self._put(report)) is not None:
-                await self._put(lease.error(f"the report was refused: {refusal}"))
-        except TidelockError as error:
-            self._fail(error)
-
     async def _put(self, report: Payload) -> str | None:
         """Returns why the cluster did not take it."""
         while True:
@@ -246,15 +337,3 @@ class WorkerTasks:
                 if error.code in (Code.BAD_REQUEST, Code.TOO_LARGE) and not is_behind_rejection(error):
                     return error.message
                 await asyncio.sleep(TICK_SECONDS)
-
-
-def _accept(partitions: Partitions, taken: Completed) -> Lease:
-    session = partitions.get(taken.partition)
-    try:
-        lease = Lease(taken.item)
-    except (ValueError, RecursionError):
-        advice = f"To get back what was taken, run: tidelock collect {session.port} --client {session.options.client}"
-        raise TidelockError(Code.BAD_REQUEST, f"{session.port} is not the work of a jobs buffer. {advice}") from None
-    with session.lock:
-        session.release([taken.seq])
-    return lease

@@ -14,7 +14,7 @@ import threading
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import IO, Any, cast
+from typing import IO, Any
 
 from tidelock._channel import Channel
 from tidelock._errors import Code, TidelockError
@@ -131,19 +131,29 @@ class _KeeperLink:
     def _hear(self, news: str, number: int, *details: Any) -> None:
         if news == "token":
             try:
-                self._channel.send("answer", number, cast(Callable[[], str], self._options.token)())
-            except Exception as error:
-                self._channel.send("answer", number, RuntimeError(repr(error)))
+                self._channel.send("answer", number, self._options.fetch_token())
+            except BaseException as error:
+                cause = error.message if isinstance(error, TidelockError) else "the token supplier failed"
+                self._channel.send("answer", number, TidelockError(Code.UNAUTHENTICATED, cause))
         elif news == "log":
             logging.getLogger("tidelock").log(number, "%s", *details)
         else:
-            self._on_loop(self._handle, news, number, *details)
+            self._on_loop(self._answer, news, number, *details)
 
     def _on_loop(self, work: Callable[..., None], *arguments: object) -> None:
         try:
             self._loop.call_soon_threadsafe(work, *arguments)
         except RuntimeError:
             self._channel.close()  # The loop is closed, so no handler can run any more.
+
+    def _answer(self, news: str, number: int, *details: Any) -> None:
+        """The keeper would renew a job for ever, if its question got no answer."""
+        try:
+            self._handle(news, number, *details)
+        except Exception as error:
+            if news not in ("attempt", "ping"):
+                raise
+            self._channel.send("answer", number, RuntimeError(type(error).__name__))
 
     def _handle(self, news: str, number: int, *details: Any) -> None:
         if news == "started":
@@ -165,9 +175,12 @@ class _KeeperLink:
 
     async def _attempt(self, number: int, worker: RunningWorker, lease: Lease) -> None:
         try:
-            self._channel.send("answer", number, (await worker.attempt(lease)).data)
+            report = await worker.attempt(lease)
+        except Exception as error:
+            report = lease.failure(error)
         finally:
             self._running.pop(lease.job.ticket, None)
+        self._channel.send("answer", number, report.data)
 
     def _spawn(self, work: Awaitable[None]) -> None:
         task = asyncio.ensure_future(work)

@@ -76,8 +76,12 @@ class Writer(PortWriter, _Awaiting):
 
     async def put(self, value: object, timeout: float | None = None) -> Outcome:
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
+        return await self._put(value, timeout, None)
+
+    async def _put(self, value: object, timeout: float | None, on_numbered: Callable[[int], None] | None) -> Outcome:
         outcome: asyncio.Future[Outcome] = asyncio.Future()
         call = new_call(outcome, timeout)
+        call.on_numbered = on_numbered
         session = await self._admit(value, call)
         try:
             return await outcome
@@ -253,9 +257,9 @@ class Tidelock:
         """See `tidelock.Tidelock.seek`."""
         return await NETWORK.call(_subscribers.seek(self._connection, port, client, to, where))
 
-    async def forget(self, port: str, client: str) -> None:
+    async def forget(self, port: str, client: str) -> bool:
         """See `tidelock.Tidelock.forget`."""
-        await NETWORK.call(_subscribers.forget(self._connection, port, client))
+        return await NETWORK.call(_subscribers.forget(self._connection, port, client))
 
     async def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
         """See `tidelock.Tidelock.worker`. Handlers run on this loop. Leases are renewed even while one blocks it."""

@@ -126,17 +126,24 @@ final class Answers {
         return timed;
     }
 
-    /** What was sent may have happened. An item behind a take in doubt stays kept, so that none comes out of order. */
-    void failAll(TidelockException error) {
+    /**
+     * What was sent may have happened, and it returns how many those are. An item behind a take in doubt stays kept, so that none
+     * comes out of order.
+     */
+    int failAll(TidelockException error) {
         TidelockException inDoubt = error.inDoubt();
+        int doubts = 0;
         for (long seq = window.first(); seq < window.next(); seq++) {
             Slot slot = window.slot(seq);
             if (slot.early != null && slot.early.value() == null) {
                 lastWord(seq, slot.early);
             } else {
-                lastWord(seq, new Failure(seq, slot.everSent && !error.rulesOut(seq) ? inDoubt : error));
+                boolean mayHaveHappened = slot.everSent && !error.rulesOut(seq);
+                doubts += mayHaveHappened && slot.call != null ? 1 : 0;
+                lastWord(seq, new Failure(seq, mayHaveHappened ? inDoubt : error));
             }
         }
+        return doubts;
     }
 
     private void reject(long seq, TidelockException error, long nowNanos) {

@@ -2,6 +2,7 @@ package dev.tidelock.client;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's wait for a put or a take. A bulk take stands for several callers. Guarded by the session's lock. */
@@ -21,6 +22,9 @@ final class Call {
     volatile boolean toldUnknown;
     /** A put's number, once it has one. */
     long seq;
+    /** Hears that number before the put is sent. */
+    @Nullable
+    LongConsumer onNumbered;
 
     /** How many callers of a take still wait. */
     int waiting;

@@ -5,6 +5,7 @@ import dev.tidelock.keys.KeyPath;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -40,7 +41,8 @@ public final class Caller implements AutoCloseable {
     private final ScheduledExecutorService loop;
     private final Consumer<Outcome.Completed> unawaited;
     private final Map<Long, Request> awaited = new ConcurrentHashMap<>();
-    private final Map<Integer, PortWriter> byPartition = new ConcurrentHashMap<>();
+    /** Those whose partitions have yet to open. */
+    private final Set<Request> unnumbered = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable TidelockException failure;
 
@@ -53,16 +55,6 @@ public final class Caller implements AutoCloseable {
 
     void start() {
         reader.subscribe(new Replies());
-    }
-
-    /** Waits for that partition to open. */
-    private PortWriter writerAt(int partition) {
-        PortWriter own = byPartition.get(partition);
-        if (own == null) {
-            own = writer.partition(partition);
-            byPartition.put(partition, own);
-        }
-        return own;
     }
 
     public String client() {
@@ -92,21 +84,20 @@ public final class Caller implements AutoCloseable {
         return Futures.offLoop(reply(value, timeout), Futures.POOL);
     }
 
-    /** The cheapest form. Returns the request's {@code seq}. From a listener, call it only while the {@link #requests} have room. */
+    /**
+     * The cheapest form. Returns the request's {@code seq}, or 0 if its partition has yet to open. From a listener, call it only while
+     * the {@link #requests} have room.
+     */
     public long call(Payload value, @Nullable Duration timeout, Listener listener) {
-        PortWriter own = writerAt(writer.partitionOf(value));
-        Request request = new Request(listener);
         requireOpen();
-        // The session sends nothing while its lock is held, so the reply cannot come before it is awaited.
-        synchronized (own.partitions.only()) {
-            long seq = own.put(value, timeout, request);
-            request.number = seq;
-            if (seq > 0) {
-                awaited.put(request.number, request);
-            }
+        Request request = new Request(listener);
+        Call put = new Call(request, timeout, false);
+        put.onNumbered = request::numbered;
+        if (writer.submit(value, put) == NO_REQUEST) {
+            request.lacksNumber();
         }
         TidelockException error = failure;
-        if (error != null && request.number > 0) {
+        if (error != null) {
             loop.execute(() -> request.fail(error));
         }
         if (timeout != null) {
@@ -122,7 +113,7 @@ public final class Caller implements AutoCloseable {
 
     /** How many calls await their replies. */
     public int outstanding() {
-        return awaited.size();
+        return awaited.size() + unnumbered.size();
     }
 
     /** Calls that still wait fail as {@code CLOSED}. Their replies stay in the mailbox, for the name's next caller. */
@@ -165,6 +156,7 @@ public final class Caller implements AutoCloseable {
         if (failure == null) {
             failure = error;
         }
+        unnumbered.forEach(request -> request.fail(error));
         awaited.values().forEach(request -> request.fail(error));
     }
 
@@ -184,11 +176,10 @@ public final class Caller implements AutoCloseable {
             if (!(outcome instanceof Outcome.Completed taken)) {
                 return;
             }
-            Request request = awaited.remove(requestOf(taken.item()));
-            if (request == null) {
+            Request request = awaited.get(requestOf(taken.item()));
+            if (request == null || !request.end()) {
                 unawaited.accept(taken);
             } else {
-                request.stopTimer();
                 request.listener.onReply(taken);
             }
             reader.acknowledge(taken);
@@ -200,14 +191,15 @@ public final class Caller implements AutoCloseable {
         }
     }
 
-    /** But for its number and its failure, it belongs to the loop. */
+    /** Its lock guards its place among the caller's requests. The rest belongs to the loop. */
     private final class Request implements Callback {
         final Listener listener;
 
-        /** It stays 0 if the caller was closed while it waited for room. */
+        /** It is 0 until its put has one. */
         volatile long number = NO_REQUEST;
 
-        private volatile @Nullable Future<?> timer;
+        private @Nullable Future<?> timer;
+        private boolean ended;
 
         /** Whether its put has completed, or is in doubt. Until then, the put's own timeout gives the verdict. */
         private boolean mayBeIn;
@@ -218,8 +210,23 @@ public final class Caller implements AutoCloseable {
             this.listener = listener;
         }
 
-        void startTimer(Duration timeout) {
-            if (awaited.containsKey(number)) {
+        /** This comes before the put is sent, and so before its reply. */
+        synchronized void numbered(long seq) {
+            number = seq;
+            if (!ended) {
+                awaited.put(seq, this);
+                unnumbered.remove(this);
+            }
+        }
+
+        synchronized void lacksNumber() {
+            if (!ended && number == NO_REQUEST) {
+                unnumbered.add(this);
+            }
+        }
+
+        synchronized void startTimer(Duration timeout) {
+            if (!ended) {
                 Runnable due = () -> {
                     isOverdue = true;
                     failIfOverdue();
@@ -228,11 +235,17 @@ public final class Caller implements AutoCloseable {
             }
         }
 
-        void stopTimer() {
-            Future<?> running = timer;
-            if (running != null) {
-                running.cancel(false);
+        /** Returns whether its listener has yet to hear the end. */
+        synchronized boolean end() {
+            if (ended) {
+                return false;
             }
+            ended = true;
+            var unused = number == NO_REQUEST ? unnumbered.remove(this) : awaited.remove(number, this);
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            return true;
         }
 
         @Override
@@ -252,8 +265,7 @@ public final class Caller implements AutoCloseable {
         }
 
         void fail(RuntimeException error) {
-            if (number == 0 || awaited.remove(number, this)) {
-                stopTimer();
+            if (end()) {
                 listener.onFailure(error);
             }
         }

@@ -35,6 +35,9 @@ final class Lease {
 
     final Job job;
 
+    /** Where it was taken. */
+    final int partition;
+
     /** Whether it may have killed its last worker. */
     final boolean lapsed;
 
@@ -47,15 +50,20 @@ final class Lease {
     /** Whether a renewal is unanswered. */
     boolean renewing;
 
-    private Lease(Job job, Matcher ticket) {
+    /** Whether a lapsed job's confirmation has been answered. */
+    boolean confirmed;
+
+    private Lease(Job job, int partition, Matcher ticket) {
         this.job = job;
+        this.partition = partition;
         lapsed = Integer.parseInt(ticket.group(2), 16) >= 8;
         renewingTicket = job.attempt() == 1 ? job.ticket() : ticket.group(1) + "0";
         renewalNanos = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(ticket.group(3))) / RENEWALS_PER_LEASE;
     }
 
     /** Null if the item is no job. */
-    static @Nullable Lease of(Payload item) {
+    static @Nullable Lease of(Outcome.Completed taken) {
+        Payload item = taken.item();
         String ticket = "";
         int attempt = 0;
         Payload value = null;
@@ -77,7 +85,9 @@ final class Lease {
             return null;
         }
         Matcher parts = TICKET.matcher(ticket);
-        return value == null || !parts.matches() ? null : new Lease(new Job(ticket, attempt, value), parts);
+        return value == null || !parts.matches()
+                ? null
+                : new Lease(new Job(ticket, attempt, value), taken.partition(), parts);
     }
 
     boolean isRenewalDue(long nowNanos) {
@@ -121,10 +131,15 @@ final class Lease {
         return report;
     }
 
+    /** It throws nothing, whatever the error's own methods do. */
     Payload failure(Throwable error) {
-        return error instanceof RetryLater later
-                ? failure(String.valueOf(later.getMessage()), TimeUnit.MILLISECONDS.convert(later.delay()))
-                : failure(error.toString(), 0);
+        try {
+            return error instanceof RetryLater later
+                    ? failure(String.valueOf(later.getMessage()), TimeUnit.MILLISECONDS.convert(later.delay()))
+                    : failure(error.toString(), 0);
+        } catch (Throwable unprintable) {
+            return failure(error.getClass().getName(), 0);
+        }
     }
 
     Payload failure(String message, long retryMillis) {

@@ -103,6 +103,9 @@ final class Link {
 
     private final Servers servers;
     private final Listener listener;
+    /** The highest seq that the session has heard complete. */
+    private long completedThrough;
+
     private final Trouble trouble;
     private final Detour detour;
     private final Map<String, Stream> attempts = new HashMap<>();
@@ -207,6 +210,16 @@ final class Link {
 
     boolean isWritable() {
         return current != null && current.call.isReady();
+    }
+
+    /** Each later stream has the port check that it still has that step. */
+    void completed(long seq) {
+        completedThrough = Math.max(completedThrough, seq);
+    }
+
+    /** Whether a leader has its stream, and has been heard of late. */
+    boolean isAnswering() {
+        return current != null && current.quietTicks < SUSPECT_TICKS;
     }
 
     boolean isCrowded() {
@@ -524,7 +537,10 @@ final class Link {
             call.request(Integer.MAX_VALUE);
             String unreachable = current != null && !current.isUnanswered() ? "" : detour.unreachableLeader(address);
             call.sendMessage(Request.newBuilder()
-                    .setOpen(open.toBuilder().setLostLeader(lostLeader).setUnreachableLeader(unreachable))
+                    .setOpen(open.toBuilder()
+                            .setLostLeader(lostLeader)
+                            .setUnreachableLeader(unreachable)
+                            .setCompletedThrough(completedThrough))
                     .build());
         }
 
@@ -757,7 +773,9 @@ final class Link {
             trouble.rejected(address, String.valueOf(error.getMessage()), error.code() == Code.TOO_MANY);
             boolean renewable =
                     error.code() == Code.UNAUTHENTICATED && servers.options().tokenSupplier() != null;
-            if ((error.code() == Code.NOT_FOUND || renewable) && everOpened) {
+            // A partition may open long after its writer or reader has.
+            boolean isUnderWay = everOpened || open.getPartitionEpoch() != 0;
+            if (renewable ? isUnderWay : error.code() == Code.NOT_FOUND && everOpened) {
                 rejectedBy = address;
                 if (rejectedSinceTick < 0) {
                     rejectedSinceTick = searchTicks;

@@ -70,8 +70,12 @@ final class Loop {
         return ALL_TICKERS.get() > CROWD_PER_THREAD * THREADS;
     }
 
+    static boolean mayBlock() {
+        return !Thread.currentThread().getName().startsWith(THREAD_NAME);
+    }
+
     static void refuseToBlock() {
-        if (Thread.currentThread().getName().startsWith(THREAD_NAME)) {
+        if (!mayBlock()) {
             throw new IllegalStateException("a callback runs on a network thread, and must not make a blocking call");
         }
     }

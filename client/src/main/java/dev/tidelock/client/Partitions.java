@@ -4,10 +4,11 @@ import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.proto.Numbering;
 import dev.tidelock.keys.BackingArray;
 import dev.tidelock.keys.Routing;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that one writer or reader uses. A port that has none counts as its own partition 0. */
@@ -119,12 +120,38 @@ final class Partitions {
         return of(session, numbering);
     }
 
-    /** What each partition that is in use makes of it, once that has opened. */
-    <T> CompletableFuture<List<T>> each(Function<Session, CompletableFuture<T>> action) {
-        return allOf(all.stream()
-                .filter(Partition::isStarted)
-                .map(partition -> partition.open().thenCompose(action))
-                .toList());
+    /**
+     * The receipts of the partitions that are in use. One that saves no requests speaks for all.
+     *
+     * @param forReader whether those that stay out of reach for the connect timeout do not count. A put there would not be saved.
+     */
+    CompletableFuture<Boolean> receipt(boolean forReader) {
+        CompletableFuture<Boolean> whole = new CompletableFuture<>();
+        CompletableFuture<Boolean> first = new CompletableFuture<>();
+        List<CompletableFuture<Boolean>> needed = new ArrayList<>(List.of(first));
+        for (Partition partition : all) {
+            if (!partition.isStarted()) {
+                continue;
+            }
+            CompletableFuture<Boolean> one = partition.open().thenCompose(Session::receipt);
+            if (forReader || partition.unsettled() > 0) {
+                needed.add(one);
+            }
+            var unused = one.whenComplete((saved, error) -> {
+                var unusedFirst = error != null
+                        ? whole.completeExceptionally(error)
+                        : saved ? first.complete(true) : whole.complete(false);
+            });
+        }
+        if (all.stream().noneMatch(Partition::isStarted)) {
+            whole.complete(true);
+        }
+        var unused = allOf(needed).thenAccept(saved -> whole.complete(!saved.contains(false)));
+        if (forReader && all.size() > 1) {
+            long patienceMillis = servers.options().connectTimeout().toMillis();
+            var unusedLate = first.thenRun(() -> whole.completeOnTimeout(true, patienceMillis, TimeUnit.MILLISECONDS));
+        }
+        return whole;
     }
 
     /** A name has one user. So once another has taken it over anywhere, this one must not take it back elsewhere. */

@@ -2,9 +2,14 @@ package dev.tidelock.client;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,8 +102,16 @@ public final class PortReader extends PortSession {
         return 0;
     }
 
-    /** Keeps enough takes outstanding for the port's rate, within the window, until the reader is closed. Any other end is an error for the callback. */
-    public synchronized void subscribe(Callback callback) {
+    /**
+     * Keeps enough takes outstanding for the port's rate, within the window, until the reader is closed. Any other end is an error for
+     * the callback. It returns once the first takes have their {@link #receipt}, unless a callback calls it or the cluster is down.
+     */
+    public void subscribe(Callback callback) {
+        startSubscription(callback);
+        awaitReceipt();
+    }
+
+    private synchronized void startSubscription(Callback callback) {
         if (subscribed || partitionIndexes().stream().anyMatch(subscriptions::containsKey)) {
             throw new IllegalStateException("the reader of " + port() + " already has a subscription");
         }
@@ -119,6 +132,54 @@ public final class PortReader extends PortSession {
                 }
             });
         }
+    }
+
+    /** Waits for as long as an opening may. The takes themselves tell of any error. */
+    void awaitReceipt() {
+        if (!Loop.mayBlock()) {
+            return;
+        }
+        try {
+            long patienceMillis = partitions.servers.options().connectTimeout().toMillis();
+            var unused = partitions.receipt(true).get(patienceMillis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException toldOtherwise) {
+            // The takes go on waiting, or end with the cause.
+        }
+    }
+
+    /**
+     * With several partitions, more items may come than were asked for. From now on the callback gets those, in place of later
+     * callers. A reader without a name may then take before a {@code lossy} or a priority.
+     */
+    public void onSurplus(Callback callback) {
+        if (gathering != null) {
+            gathering.onSurplus(callback);
+        }
+    }
+
+    /** See {@link Gathering#limitTakes}. */
+    void limitTakes(IntUnaryOperator byPartition) {
+        if (gathering != null) {
+            gathering.limitTakes(byPartition);
+        }
+    }
+
+    /** Starts the takes that have been asked for, as far as their limits allow by now. */
+    void placeTakes() {
+        if (gathering != null) {
+            gathering.placeTakes();
+        }
+    }
+
+    /** Ask once it has been closed. */
+    public Leftovers leftovers() {
+        return partitions.all.stream()
+                .map(Partition::ready)
+                .filter(Objects::nonNull)
+                .map(Session::leftovers)
+                .reduce(Leftovers.NONE, Leftovers::plus);
     }
 
     /** Says that an item has been dealt with. Each item needs its own call, in any order. */
@@ -146,9 +207,7 @@ public final class PortReader extends PortSession {
 
     @Override
     public CompletableFuture<Boolean> receipt() {
-        if (gathering != null) {
-            gathering.placeTakes();
-        }
+        placeTakes();
         return super.receipt();
     }
 

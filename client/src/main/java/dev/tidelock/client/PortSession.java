@@ -105,11 +105,11 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
 
     /**
      * Completes with true once every operation so far is saved or settled, so that no {@code lossy} or priority can pass it
-     * over. At a port that saves no requests it completes with false at once.
+     * over. At a port that saves no requests it completes with false at once. A reader's does not wait past the connect timeout
+     * for a partition that is down.
      */
     public CompletableFuture<Boolean> receipt() {
-        return Futures.offLoop(
-                partitions.each(Session::receipt).thenApply(saved -> !saved.contains(false)), Futures.POOL);
+        return Futures.offLoop(partitions.receipt(this instanceof PortReader), Futures.POOL);
     }
 
     /** Completes once the cluster has saved {@code done} for all that has been acknowledged so far. */

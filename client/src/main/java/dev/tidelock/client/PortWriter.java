@@ -91,7 +91,11 @@ public final class PortWriter extends PortSession {
 
     /** The cheapest form. Returns the put's {@code seq}, or 0 if its partition has yet to open. From a callback, call it only while there is {@link #room}. */
     public long put(Payload value, @Nullable Duration timeout, Callback callback) {
-        return route(value).put(value, new Call(callback, timeout, false));
+        return submit(value, new Call(callback, timeout, false));
+    }
+
+    long submit(Payload value, Call call) {
+        return route(value).put(value, call);
     }
 
     /**

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rounds {
     private static final long ROUND_MILLIS = 200;
-    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(ROUND_MILLIS);
+    static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(ROUND_MILLIS);
 
     /** When no other partition could want the take. */
     private static final long REST_NANOS = 10 * ROUND_NANOS;

@@ -12,9 +12,12 @@ import dev.tidelock.client.proto.Subscribe;
 import dev.tidelock.keys.PartitionNames;
 import io.netty.channel.EventLoop;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * only after it has let go of the lock. Closing cancels what waits, then saves {@code done}, forgets the client, or leaves a name that it has not used.
  */
 final class Session implements Link.Listener {
+    private static final Logger LOG = Logger.getLogger(PortReader.class.getName());
+
     private static final int LAZY_DONE_TICKS = Loop.ticks(500);
     private static final int EXPIRY_TICKS = Loop.ticks(100);
     private static final int CLOSE_TICKS = Loop.ticks(5_000);
@@ -70,6 +75,11 @@ final class Session implements Link.Listener {
     private Opened atOpen = Opened.getDefaultInstance();
     private @Nullable TidelockException failure;
     private @Nullable Callback watcher;
+    private volatile boolean savesRequests;
+    /** How many operations the session's end has left in doubt. */
+    private int doubts;
+
+    private boolean leftoversLogged;
     private long firstSeq;
     private long releasedByCaller;
     private int blockedCallers;
@@ -132,7 +142,7 @@ final class Session implements Link.Listener {
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
-                .setStay(options.stays())
+                .setStay(options.stays() && !(puts && options.forgetOnClose()))
                 .setEphemeral(options.expires())
                 .setThrowaway(!puts && options.forgetOnClose())
                 .setConfirm(!puts && options.confirms())
@@ -194,14 +204,33 @@ final class Session implements Link.Listener {
     }
 
     private boolean resumesTheNameOf(Session other) {
+        Set<Integer> own = options.partitions();
+        Set<Integer> others = other.options.partitions();
         return resumes()
                 && other.resumes()
                 && port.equals(other.port)
+                && (own.isEmpty() || others.isEmpty() || !Collections.disjoint(own, others))
                 && options.client().equals(other.options.client());
     }
 
     synchronized Opened atOpen() {
         return atOpen;
+    }
+
+    /** Whether a step may rely on the absence of a request at its port, as of its latest stream. */
+    boolean savesRequests() {
+        return savesRequests;
+    }
+
+    /** For the loop. */
+    boolean isAnswering() {
+        return link.isAnswering();
+    }
+
+    synchronized Leftovers leftovers() {
+        return puts || failure == null || failure.disownsItems()
+                ? Leftovers.NONE
+                : new Leftovers(takers.unacknowledged(), doubts);
     }
 
     synchronized long nextSeq() {
@@ -232,6 +261,9 @@ final class Session implements Link.Listener {
         }
         call.seq = window.next();
         putters.makeRoomFor(call.seq, port);
+        if (call.onNumbered != null) {
+            call.onNumbered.accept(call.seq);
+        }
         if (call.hearsOnce && resumes()) {
             putters.hold(call);
         }
@@ -243,12 +275,24 @@ final class Session implements Link.Listener {
 
     /** Waits for room, adds takes that have one timeout, and returns the {@code seq} that the first waits for. */
     synchronized long take(Call call, int count) {
+        TidelockException error = failure != null ? failure : answers.gapError();
+        if (error != null && !isClosing() && !error.disownsItems() && takers.holdsItems()) {
+            return takeWhatIsLeft(call, count, error);
+        }
         if (!awaitRoom(call, count)) {
             return CANCELLED.seq();
         }
         long seq = takers.nextSeq();
         takers.add(call, count);
         submitted(call);
+        return seq;
+    }
+
+    /** The items that came before an error are given before it. */
+    private long takeWhatIsLeft(Call call, int count, TidelockException error) {
+        long seq = takers.nextSeq();
+        takers.addAfter(error, call, count);
+        loop.execute(news::deliver);
         return seq;
     }
 
@@ -285,6 +329,9 @@ final class Session implements Link.Listener {
         Slot slot = window.slot(seq);
         if (!window.holds(seq) || !slot.settled || slot.early != null || takers.isUnclaimed(seq)) {
             throw new IllegalArgumentException("take " + seq + " on " + port + " has not been answered");
+        }
+        if (!slot.released) {
+            takers.acknowledged();
         }
         window.release(slot);
         wakeCallers();
@@ -349,7 +396,7 @@ final class Session implements Link.Listener {
                 cancel();
             }
         }
-        return ended.thenRun(this::requireDoneSaved);
+        return ended.thenRun(this::logLeftovers).thenRun(this::requireDoneSaved);
     }
 
     /** Closes a session that its caller will never get. It erases nothing, since the caller may be trying the name again. */
@@ -382,7 +429,8 @@ final class Session implements Link.Listener {
             forgetSent = false;
             checkInDue = true;
             member = enrolment == null ? null : enrolment.join(partition, state);
-            window.flight.urgent = state.getSavesRequests();
+            savesRequests = state.getSavesRequests();
+            window.flight.urgent = savesRequests;
             receipts.opened(state);
             reviewReceipts();
             flushIn(0);
@@ -429,6 +477,7 @@ final class Session implements Link.Listener {
         long waitedNanos = nowNanos - window.slot(window.first()).sentNanos;
         for (Completed run : response.getCompletedList()) {
             done.took(answers.completed(run));
+            link.completed(run.getFirstSeq() + run.getStepsCount() - 1);
             backOffTicks = 0;
         }
         for (NotCompleted answer : response.getNotCompletedList()) {
@@ -660,16 +709,22 @@ final class Session implements Link.Listener {
         return Math.max(releasedByCaller, options.shared() ? 0 : Math.min(through, putters.heardThrough()));
     }
 
-    /** Closes a session that has made no call, and erases its name whatever that keeps. It fails unless the cluster has confirmed that. */
-    CompletableFuture<Void> erase() {
+    /**
+     * Closes a session that has made no call, and erases its name whatever that keeps. It fails unless the cluster has confirmed that.
+     *
+     * @return whether the name had settled an operation there, or was a subscriber
+     */
+    CompletableFuture<Boolean> erase() {
         synchronized (this) {
             erasing = true;
         }
-        return close().thenCompose(nothing -> ended()).thenAccept(error -> {
+        return close().thenCompose(nothing -> ended()).thenApply(error -> {
             if (error.code() != Code.FORGOTTEN) {
                 throw new TidelockException(
                         Code.UNREACHABLE, options.client() + " may not have been erased from " + port);
             }
+            Opened found = atOpen();
+            return found.getNextSeq() > 1 || (found.getSubscribes() && !found.getIsStranger());
         });
     }
 
@@ -701,6 +756,17 @@ final class Session implements Link.Listener {
         }
         doneAccountedFor = true;
         return isClosing() ? closed() : answers.gapError();
+    }
+
+    /** Nobody comes back under a throwaway name. A worker's jobs come again by themselves. */
+    private synchronized void logLeftovers() {
+        Leftovers left = leftovers();
+        if (options.forgetOnClose() && !options.expires() && !left.isEmpty() && !leftoversLogged) {
+            leftoversLogged = true;
+            LOG.warning(("%s leaves %d unacknowledged items and %d takes of unknown outcome at %s."
+                            + " To get them: tidelock collect %s --client %s --erase")
+                    .formatted(options.client(), left.items(), left.unknown(), port, port, options.client()));
+        }
     }
 
     private synchronized void requireDoneSaved() {
@@ -773,7 +839,7 @@ final class Session implements Link.Listener {
                 return;
             }
             failure = forgetSent && answers.gapError() != null ? answers.gapError() : error;
-            answers.failAll(error);
+            doubts = answers.failAll(error);
             takers.failAll(error);
             if (watcher != null && !isClosing()) {
                 news.add(watcher, new News.Failure(window.next(), error));

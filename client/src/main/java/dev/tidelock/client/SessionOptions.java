@@ -78,7 +78,7 @@ public record SessionOptions(
 
     /** A random name for each session, which is erased when the session closes. */
     public static SessionOptions throwaway() {
-        return new SessionOptions(randomName(), true, 1, MAX_WINDOW, false, true);
+        return new SessionOptions(randomName(), true, 1, MAX_WINDOW, false, true).staying(true);
     }
 
     /** A name that has never been used and never will be again. It is erased when the session closes. */
@@ -120,8 +120,9 @@ public record SessionOptions(
     }
 
     /**
-     * Whether saved requests wait on when the connection closes, as it does when a proxy ends it or the process dies. They do for a
-     * {@linkplain #named named} client, and closing the session withdraws them either way.
+     * Whether saved requests wait on when the connection closes, as it does when a proxy ends it or the process dies. They do by
+     * default, and closing the session withdraws them either way. Nobody would get a dead throwaway name's outcomes. So its puts never
+     * stay, and in place of its takes the port only keeps steps from passing it over.
      */
     public SessionOptions staying(boolean stays) {
         return new SessionOptions(
@@ -156,6 +157,7 @@ public record SessionOptions(
     /**
      * Whether a take waits at all partitions at once. It may then bring an item from each, and the surplus stays under the
      * reader's name. A {@linkplain #named named} reader does so. Any other asks the partitions in turn, which is slower.
+     * That will not do before a {@code lossy} or a priority: there a named reader takes ahead all the same, and a throwaway one's takes are rejected.
      */
     public SessionOptions takingAhead(boolean ahead) {
         return new SessionOptions(
@@ -170,6 +172,7 @@ public record SessionOptions(
     /** A worker's name, which the cluster erases by itself once the session is gone. */
     static SessionOptions ephemeral() {
         return new SessionOptions(EPHEMERAL_PREFIX + UUID.randomUUID(), true, 1, MAX_WINDOW, false, false, true)
+                .staying(true)
                 .confirming();
     }
 

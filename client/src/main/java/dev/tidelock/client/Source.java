@@ -3,6 +3,7 @@ package dev.tidelock.client;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The takes that a {@link Gathering} has at one partition, and what they have shown. Guarded by the gathering's lock. */
@@ -35,6 +36,9 @@ final class Source {
     /** How many more takes its recent items call for. */
     int promise;
 
+    /** It may have no more takes than this. */
+    IntSupplier limit = () -> Integer.MAX_VALUE;
+
     Source(int index, Listener listener) {
         this.index = index;
         this.listener = listener;
@@ -42,11 +46,13 @@ final class Source {
 
     /** Takes that went out together. */
     final class Grant implements Callback {
+        private final long startedAt;
         private int unanswered;
         private long endsAt;
         private boolean cancelled;
 
-        private Grant(int count, long endsAt) {
+        private Grant(int count, long startedAt, long endsAt) {
+            this.startedAt = startedAt;
             unanswered = count;
             this.endsAt = endsAt;
         }
@@ -66,7 +72,28 @@ final class Source {
 
     /** How many takes it can start. */
     int room(long now) {
-        return session == null || isSilent(now) ? 0 : session.room();
+        return session == null || isSilent(now) ? 0 : Math.max(0, Math.min(session.room(), limit.getAsInt() - takes));
+    }
+
+    boolean savesRequests() {
+        return session != null && session.savesRequests();
+    }
+
+    /** For the loop. A take that waits on gets no verdict, but one that a live leader has left unanswered has found nothing. */
+    void judgeBySilence(long now) {
+        long since = now - Answers.GRACE_NANOS;
+        if (waitsPast(now) && Math.max(grants.getFirst().startedAt, heardAt) <= since && isAnswering()) {
+            emptyAt = Math.max(emptyAt, since);
+        }
+    }
+
+    /** For the loop. Whether no verdict can be expected of it. */
+    boolean isStuck(long now) {
+        return isSilent(now) || (takes == 0 ? room(now) == 0 : waitsPast(now) && !isAnswering());
+    }
+
+    private boolean isAnswering() {
+        return session != null && session.isAnswering();
     }
 
     /** Whether a take's verdict is well overdue. It may yet complete. */
@@ -76,7 +103,7 @@ final class Source {
 
     void take(int count, long now, long endsAt) {
         if (session != null) {
-            Grant grant = new Grant(count, Math.max(now, endsAt));
+            Grant grant = new Grant(count, now, Math.max(now, endsAt));
             session.take(new Call(grant, endsAt >= NEVER ? null : Duration.ofNanos(endsAt - now), false), count);
             grants.add(grant);
             takes += count;
@@ -105,7 +132,7 @@ final class Source {
         if (--grant.unanswered == 0) {
             grants.remove(grant);
         }
-        if (!(word instanceof Outcome.Refused refused)) {
+        if (!(word instanceof Outcome.Refused refused) || refused.passedAnItem()) {
             promise = Math.min(promise + 2, SessionOptions.MAX_WINDOW);
             return false;
         }

@@ -7,12 +7,13 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches a reader's callers with its takes. Guarded by the session's lock.
  *
  * <p>An item goes to the caller that has waited longest, whoever started its take. So a take outlives a caller that
- * stops waiting, and the next caller starts none. Any other word goes only to the caller that started the take.
+ * stops waiting, and the next caller starts none. So does a refusal that takes an item's place. Any other word goes only to the caller that started the take.
  * The callers of one bulk take are alike, so they are only counted, and an item costs no entry here.
  */
 final class Takers implements Answers.Listener {
@@ -23,12 +24,14 @@ final class Takers implements Answers.Listener {
     private final Set<Call> relying = new LinkedHashSet<>();
     /** Callers that were given an item and may still give it back, in order. No later caller has heard one. */
     private final Set<Call> promised = new LinkedHashSet<>();
-    /** Items that came while nobody waited. */
-    private final NavigableMap<Long, Outcome.Completed> unclaimed = new TreeMap<>();
+    /** Items that came while nobody waited, and refusals that take the place of one. */
+    private final NavigableMap<Long, Outcome> unclaimed = new TreeMap<>();
 
     private int callers;
     /** The takes that have had no last word. */
     private int unanswered;
+    /** The items that have come, and have not been acknowledged. */
+    private int unacknowledged;
 
     private long ownFromSeq;
     /** Whether an earlier session's refusal has come. Thousands may follow, so the rest is asked for in bulk. */
@@ -53,6 +56,23 @@ final class Takers implements Answers.Listener {
         return Math.max(0, unclaimed.size() + unanswered - callers);
     }
 
+    /** Whether the word is an item, or takes the place of one. Some caller must then hear it. */
+    static boolean standsForItem(@Nullable Object word) {
+        return word instanceof Outcome.Completed || (word instanceof Outcome.Refused refused && refused.passedAnItem());
+    }
+
+    boolean holdsItems() {
+        return !unclaimed.isEmpty();
+    }
+
+    int unacknowledged() {
+        return unacknowledged;
+    }
+
+    void acknowledged() {
+        unacknowledged--;
+    }
+
     boolean isUnclaimed(long seq) {
         return unclaimed.containsKey(seq);
     }
@@ -71,6 +91,17 @@ final class Takers implements Answers.Listener {
 
     /** Adds so many callers, which share the call. */
     void add(Call call, int count) {
+        giveUnclaimed(call, count);
+        startTakes();
+    }
+
+    /** The same once the session has failed. Those that find no item hear the error. */
+    void addAfter(TidelockException error, Call call, int count) {
+        giveUnclaimed(call, count);
+        fail(call, error);
+    }
+
+    private void giveUnclaimed(Call call, int count) {
         call.waiting = count;
         callers += count;
         waiting.add(call);
@@ -78,7 +109,6 @@ final class Takers implements Answers.Listener {
         while (call.waiting > 0 && !unclaimed.isEmpty()) {
             tell(call, unclaimed.pollFirstEntry().getValue());
         }
-        startTakes();
     }
 
     /** Ends one caller's wait. Returns false if it has its last word already, or is about to hear it. */
@@ -108,8 +138,11 @@ final class Takers implements Answers.Listener {
      * false if a later caller has heard its item, after which this one would come out of order.
      */
     boolean revoke(Call call) {
-        if (abandon(call) || !(call.word instanceof Outcome.Completed item)) {
+        if (abandon(call)) {
             return true;
+        }
+        if (!(call.word instanceof Outcome.Completed item)) {
+            return !standsForItem(call.word);
         }
         if (!promised.remove(call)) {
             return false;
@@ -210,7 +243,13 @@ final class Takers implements Answers.Listener {
     /** Call after every take has had its last word. */
     void failAll(TidelockException error) {
         while (!waiting.isEmpty()) {
-            tell(waiting.iterator().next(), new News.Failure(window.next(), error));
+            fail(waiting.iterator().next(), error);
+        }
+    }
+
+    private void fail(Call call, TidelockException error) {
+        while (call.waiting > 0) {
+            tell(call, new News.Failure(window.next(), error));
         }
     }
 
@@ -229,8 +268,11 @@ final class Takers implements Answers.Listener {
         unanswered--;
         starter.unanswered--;
         if (word instanceof Outcome.Completed item) {
+            unacknowledged++;
             handOver(item);
-        } else if (word instanceof Outcome.Refused refused && seq < ownFromSeq && !refused.passedAnItem()) {
+        } else if (standsForItem(word)) {
+            handOver((Outcome) word);
+        } else if (word instanceof Outcome.Refused && seq < ownFromSeq) {
             skipping = true;
         } else if (awaited) {
             tell(starter, word);
@@ -241,7 +283,7 @@ final class Takers implements Answers.Listener {
         noteRelying(starter);
     }
 
-    private void handOver(Outcome.Completed item) {
+    private void handOver(Outcome item) {
         if (waiting.isEmpty()) {
             unclaimed.put(item.seq(), item);
         } else {

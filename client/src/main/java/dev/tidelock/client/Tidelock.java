@@ -166,18 +166,20 @@ public final class Tidelock implements AutoCloseable {
         }
     }
 
-    /** Erases a reader's name from a port, with the items that it has not acknowledged. A log then keeps nothing more for it. */
-    public void forget(String port, String client) {
-        var unused = atEachPartition(port, client, session -> session.erase().thenApply(nothing -> session));
-    }
-
-    private <T> List<T> atEachPartition(String port, String client, Function<Session, CompletableFuture<T>> action) {
+    /**
+     * Erases a reader's name from a port, with the items that it has not acknowledged. A log then keeps nothing more for it.
+     *
+     * @return false if the port did not know the name
+     * @throws TidelockException with {@code UNREACHABLE} if a partition is down. The others have erased it.
+     */
+    public boolean forget(String port, String client) {
         Partitions opened = open(port, SessionOptions.named(client), false, Terms.PLAIN);
         try {
-            return opened.all.stream()
-                    .map(partition -> Futures.await(
-                            action.apply(opened.await(partition.index).only())))
+            List<CompletableFuture<Boolean>> erasures = opened.all.stream()
+                    .map(partition -> partition.open().thenCompose(Session::erase))
                     .toList();
+            opened.all.forEach(partition -> opened.await(partition.index));
+            return Futures.await(Partitions.allOf(erasures)).contains(true);
         } finally {
             Futures.await(opened.close());
         }

@@ -99,6 +99,27 @@ public final class TidelockException extends RuntimeException {
         return outcomeErased;
     }
 
+    /** Whether the items that a reader holds are no longer its own to give, once this has ended it. */
+    boolean disownsItems() {
+        return switch (code) {
+            case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER -> true;
+            case BAD_REQUEST,
+                    UNAUTHENTICATED,
+                    FORBIDDEN,
+                    NOT_FOUND,
+                    WRONG_DIRECTION,
+                    GONE,
+                    CONFLICT,
+                    TOO_LARGE,
+                    TOO_MANY,
+                    WRONG_PARTITION,
+                    REPARTITIONED,
+                    UNREACHABLE,
+                    CLOSED,
+                    INTERNAL -> false;
+        };
+    }
+
     /** What the end of a session by this error means for an operation that was sent and not answered. */
     TidelockException inDoubt() {
         return switch (code) {

@@ -1,8 +1,11 @@
 package dev.tidelock.client;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tidelock.client.TidelockException.Code;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * So a take is acknowledged at once, and a session that ends is replaced. All but the handlers runs on the connection's loop.
  *
  * <p>A job whose lease ran out may have killed its worker, so it runs by itself, and only then is its attempt confirmed. Meanwhile
- * the worker takes nothing, and holds the other jobs that it has got.
+ * the worker takes nothing, and holds the other jobs that it has got. It also holds, and renews, those that partitions give in surplus.
+ *
+ * <p>Whatever waits for one partition holds up only that partition's jobs.
  */
 public final class Worker implements AutoCloseable {
     public static final int MAX_CONCURRENCY = 8_192;
@@ -59,16 +64,25 @@ public final class Worker implements AutoCloseable {
     /** All that are held, being confirmed or running. */
     private final Set<Lease> leases = new HashSet<>();
 
+    /** Lapsed jobs among those, which stand aside until their partitions answer their confirmations. */
+    private final Set<Lease> aside = new HashSet<>();
+
+    /** Each job's partition, from its take until its report is answered. */
+    private final Multiset<Integer> unfinished = ConcurrentHashMultiset.create();
+
     private final Queue<Lease> held = new ArrayDeque<>();
     private final Queue<Lease> heldLapsed = new ArrayDeque<>();
 
     /** The lapsed job that has the worker to itself. */
     private @Nullable Lease sole;
 
+    private long soleSinceNanos;
+    private @Nullable PortReader prepared;
     private int running;
     private final Queue<Report> unsent = new ArrayDeque<>();
     private int unanswered;
     private int takes;
+    private boolean limitHasGrown;
     private boolean closing;
     private boolean stopped;
     private int ticksSinceLastHandler;
@@ -85,8 +99,14 @@ public final class Worker implements AutoCloseable {
 
     void start(Runnable onEnd) {
         var unused = ended.whenComplete((nothing, error) -> onEnd.run());
-        loop.executor().execute(ticker::start);
-        advanceSoon();
+        PortReader reader = work.session();
+        Runnable begin = () -> {
+            ticker.start();
+            advance();
+            reader.placeTakes();
+        };
+        CompletableFuture.runAsync(begin, loop.executor()).join();
+        reader.awaitReceipt();
     }
 
     /**
@@ -138,6 +158,10 @@ public final class Worker implements AutoCloseable {
                 unsent.add(new Report(lease, Kind.RENEWAL, lease.renewal(nowNanos)));
             }
         }
+        if (sole != null && !sole.confirmed && isPartitioned() && nowNanos - soleSinceNanos > Answers.GRACE_NANOS) {
+            aside.add(sole);
+            sole = null;
+        }
         ticksSinceLastHandler = closing && running == 0 ? ticksSinceLastHandler + 1 : 0;
         advance();
     }
@@ -171,19 +195,36 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    /** A worker that closes leaves lapsed jobs to others, which costs them no try. */
+    /** A worker that closes leaves lapsed jobs to others, which costs them no try until they are confirmed. */
     private void startHeld() {
         if (closing) {
-            heldLapsed.forEach(leases::remove);
-            heldLapsed.clear();
+            heldLapsed.removeIf(lease -> !lease.confirmed && leases.remove(lease));
         }
-        while (sole == null && !held.isEmpty()) {
+        while (sole == null && running < concurrency && !held.isEmpty()) {
             start(held.remove());
         }
         if (sole == null && running == 0 && !heldLapsed.isEmpty()) {
-            sole = heldLapsed.remove();
-            unsent.add(new Report(sole, Kind.CONFIRMATION, sole.confirmation()));
+            Lease lease = heldLapsed.remove();
+            sole = lease;
+            soleSinceNanos = System.nanoTime();
+            if (lease.confirmed) {
+                start(lease);
+            } else {
+                unsent.add(new Report(lease, Kind.CONFIRMATION, lease.confirmation()));
+            }
         }
+    }
+
+    private void holdLapsed(Lease lease) {
+        if (!hasLapsedJobs()) {
+            loop.executor().execute(work.session()::cancel);
+        }
+        heldLapsed.add(lease);
+        advanceSoon();
+    }
+
+    private boolean isPartitioned() {
+        return work.session().partitions.all.size() > 1;
     }
 
     private void start(Lease lease) {
@@ -196,21 +237,40 @@ public final class Worker implements AutoCloseable {
     }
 
     private void report() {
-        while (!unsent.isEmpty() && results.session().room() > 0) {
-            Report report = unsent.remove();
-            results.session().put(report.json, null, report);
-            unanswered++;
+        PortWriter writer = results.session();
+        boolean open = !unsent.isEmpty() && writer.isOpen();
+        for (Iterator<Report> each = unsent.iterator(); open && each.hasNext(); ) {
+            Report report = each.next();
+            if (writer.room(report.partitionAt(writer)) > 0) {
+                each.remove();
+                writer.put(report.json, null, report);
+                unanswered++;
+            }
         }
     }
 
-    /** Reports that pile up stop the taking, since their leases are running out. */
     private void take() {
-        int busy = leases.size() + Math.max(0, unreported() - concurrency);
-        int wanted = Math.min(concurrency - busy - takes, work.session().room());
-        if (wanted > 0 && !closing && !hasLapsedJobs()) {
-            work.session().take(wanted, null, new Taker(work.session()));
-            takes += wanted;
+        PortReader reader = work.session();
+        if (prepared != reader) {
+            prepared = reader;
+            reader.onSurplus(new Taker(reader, 0));
+            reader.limitTakes(partition -> roomBeside(unfinished.count(partition)));
         }
+        int idle = concurrency - (leases.size() - aside.size());
+        int room = isPartitioned() ? idle : Math.min(idle, roomBeside(unfinished.size()));
+        int wanted = Math.min(room - takes, reader.room());
+        if (wanted > 0 && !closing && !hasLapsedJobs()) {
+            reader.take(wanted, null, new Taker(reader, 1));
+            takes += wanted;
+        } else if (takes > 0 && limitHasGrown) {
+            reader.placeTakes();
+        }
+        limitHasGrown = false;
+    }
+
+    /** Each handler's last report may be on its way during its next job. More would pile up while their leases run out. */
+    private int roomBeside(int unfinishedJobs) {
+        return 2 * concurrency - unfinishedJobs;
     }
 
     private int unreported() {
@@ -236,18 +296,21 @@ public final class Worker implements AutoCloseable {
 
     private final class Taker implements Callback {
         private final PortReader reader;
+        /** How many of the worker's takes each word ends: none for a surplus. */
+        private final int ends;
 
-        Taker(PortReader reader) {
+        Taker(PortReader reader, int ends) {
             this.reader = reader;
+            this.ends = ends;
         }
 
         @Override
         public void onOutcome(Outcome outcome) {
-            takes--;
+            takes -= ends;
             if (!(outcome instanceof Outcome.Completed taken)) {
                 return;
             }
-            Lease lease = Lease.of(taken.item());
+            Lease lease = Lease.of(taken);
             if (lease == null) {
                 fail(new TidelockException(
                         Code.BAD_REQUEST,
@@ -258,13 +321,10 @@ public final class Worker implements AutoCloseable {
             }
             reader.acknowledge(taken);
             leases.add(lease);
+            unfinished.add(lease.partition);
             if (lease.lapsed) {
-                if (!hasLapsedJobs()) {
-                    loop.executor().execute(work.session()::cancel);
-                }
-                heldLapsed.add(lease);
-                advanceSoon();
-            } else if (sole == null) {
+                holdLapsed(lease);
+            } else if (sole == null && running < concurrency && !stopped) {
                 start(lease);
             } else {
                 held.add(lease);
@@ -273,7 +333,7 @@ public final class Worker implements AutoCloseable {
 
         @Override
         public void onError(long seq, TidelockException error) {
-            takes--;
+            takes -= ends;
         }
     }
 
@@ -282,10 +342,21 @@ public final class Worker implements AutoCloseable {
         final Kind kind;
         final Payload json;
 
+        private @Nullable PortWriter routedBy;
+        private int partition;
+
         Report(Lease lease, Kind kind, Payload json) {
             this.lease = lease;
             this.kind = kind;
             this.json = json;
+        }
+
+        int partitionAt(PortWriter writer) {
+            if (routedBy != writer) {
+                partition = writer.partitionOf(json);
+                routedBy = writer;
+            }
+            return partition;
         }
 
         @Override
@@ -315,11 +386,17 @@ public final class Worker implements AutoCloseable {
             if (kind == Kind.RENEWAL) {
                 lease.renewing = false;
             } else if (kind == Kind.CONFIRMATION) {
-                if (!stopped) {
+                lease.confirmed = true;
+                if (aside.remove(lease)) {
+                    holdLapsed(lease);
+                } else if (!stopped) {
                     start(lease);
                 }
             } else if (refusal != null && kind != Kind.EXPLANATION) {
                 unsent.add(new Report(lease, Kind.EXPLANATION, lease.failure("the report was refused: " + refusal, 0)));
+            } else {
+                unfinished.remove(lease.partition);
+                limitHasGrown = true;
             }
             advanceSoon();
         }

@@ -28,6 +28,21 @@ class SessionTest extends ClientFixture {
     }
 
     @Test
+    void aSubscriptionBeginsWithItsReceipt() throws InterruptedException {
+        cluster.savesRequests = true;
+        PortReader reader = connection.reader("wire/out");
+        cluster.disconnect("wire/out");
+
+        CompletableFuture<Void> subscribing = CompletableFuture.runAsync(() -> reader.subscribe(new Pending()));
+        Thread.sleep(300);
+
+        assertThat(subscribing).isNotDone();
+        cluster.reconnect("wire/out");
+        subscribing.join();
+        assertThat(cluster.requests()).anyMatch(request -> request.getTakesCount() > 0);
+    }
+
+    @Test
     void manyPutsArriveInOrderInFewMessages() throws InterruptedException {
         PortReader reader = connection.reader("wire/out");
         BlockingQueue<Payload> taken = new LinkedBlockingQueue<>();

@@ -45,6 +45,17 @@ class TakersTest {
         assertThat(takers.revoke(calls.get(1))).isFalse();
     }
 
+    @Test
+    void aFiltersRefusalGoesToTheNextCallerIfItsOwnHasGone() {
+        Outcome refusal = new Outcome.Refused(4, "the filter failed at offset 3: no such key");
+        Call gone = take(true);
+        takers.abandon(gone);
+
+        takers.onLastWord(4, gone, refusal);
+
+        assertThat(takers.claim(take(true))).isEqualTo(refusal);
+    }
+
     private Call take(boolean byFuture) {
         Call call = new Call(new Pending(), null, true);
         call.claimsLater = byFuture;

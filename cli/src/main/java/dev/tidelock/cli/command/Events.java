@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,11 @@ final class Events implements Callback, AutoCloseable {
     /** The library warns here of what keeps a session from the cluster. The field keeps the setting alive. */
     private static final Logger LIBRARY_LOG = Logger.getLogger(Tidelock.class.getPackageName());
 
+    /** A command says in its own words what its reader leaves behind. */
+    private static final Logger READER_LOG = Logger.getLogger(PortReader.class.getName());
+
     static {
+        READER_LOG.setLevel(Level.OFF);
         LIBRARY_LOG.setFilter(warning -> {
             Output.note(warning.getMessage());
             return false;
@@ -59,12 +64,19 @@ final class Events implements Callback, AutoCloseable {
         boolean wasAskedFor() {
             return reason.equals("timeout") || reason.equals("cancelled");
         }
+
+        boolean passedAnItem() {
+            return new Outcome.Refused(seq, reason).passedAnItem();
+        }
     }
 
     /** If {@code displaced}, the name has passed to another run, so the {@code seq} may now mean another operation. */
     record Unknown(long seq, String reason, boolean displaced, int partition) implements Event {}
 
     record Rejected(long seq, TidelockException error) implements Event {}
+
+    /** An item that partitions have given beyond those that were asked for. */
+    record Surplus(Outcome.Completed outcome) implements Event {}
 
     /** The last event. */
     record Ended() implements Event {}
@@ -91,6 +103,9 @@ final class Events implements Callback, AutoCloseable {
 
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean gaveUp;
+
+    /** Which partition has given no verdict on a take. */
+    private volatile @Nullable Unknown unasked;
 
     Events(Tidelock cluster, PortSession session) {
         this.cluster = cluster;
@@ -130,7 +145,7 @@ final class Events implements Callback, AutoCloseable {
                 Thread.ofPlatform().daemon().start(this::explain);
             } else if (event != null && event.isPresent()) {
                 synchronized (this) {
-                    unheard--;
+                    unheard -= event.get() instanceof Surplus ? 0 : 1;
                 }
                 return event.get();
             }
@@ -186,6 +201,9 @@ final class Events implements Callback, AutoCloseable {
             case Outcome.Completed completed -> add(new Completed(completed));
             case Outcome.Refused refused -> add(new Refused(refused.seq(), refused.reason(), refused.partition()));
             case Outcome.Unknown unknown -> {
+                if (unknown.seq() == 0 && session instanceof PortReader) {
+                    unasked = new Unknown(0, unknown.reason(), false, unknown.partition());
+                }
                 late.add(unknown.seq());
                 giveUpIfSilent();
             }
@@ -214,6 +232,31 @@ final class Events implements Callback, AutoCloseable {
     /** Whether it cancelled what waited because the cluster did not answer in time. */
     boolean gaveUp() {
         return gaveUp;
+    }
+
+    /** If it gave up on a partition that may hold items, the doubt that names that one. */
+    @Nullable
+    Unknown unaskedPartition() {
+        return gaveUp ? unasked : null;
+    }
+
+    /** For a command that takes all that comes. */
+    Callback surplus() {
+        return new Callback() {
+            @Override
+            public void onOutcome(Outcome outcome) {
+                if (outcome instanceof Outcome.Completed item) {
+                    add(new Surplus(item));
+                } else if (outcome instanceof Outcome.Refused refused) {
+                    Output.note(refused.reason());
+                }
+            }
+
+            @Override
+            public void onError(long seq, TidelockException error) {
+                throw new IllegalStateException("only items come in surplus", error);
+            }
+        };
     }
 
     private void giveUpIfSilent() {

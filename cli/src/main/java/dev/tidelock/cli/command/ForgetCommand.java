@@ -1,5 +1,6 @@
 package dev.tidelock.cli.command;
 
+import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Tidelock;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -37,7 +38,11 @@ final class ForgetCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (Tidelock connection = cluster.connect()) {
-            connection.forget(port, client);
+            if (!connection.forget(port, client)) {
+                throw Failure.badInput(
+                        "'" + client + "' is no subscriber of " + port
+                                + " and has settled no take there, so there is nothing to forget. `tidelock inspect` lists the clients.");
+            }
         }
         output.report(Map.of("forgotten", true), () -> Output.line(port + " has forgotten " + client + "."));
         return 0;

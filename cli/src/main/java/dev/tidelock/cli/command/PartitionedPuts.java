@@ -128,6 +128,10 @@ final class PartitionedPuts {
         }
     }
 
+    private synchronized boolean hasStoppedEarly() {
+        return stopped && !inputEnded;
+    }
+
     private synchronized int conclude() {
         List<PutStream> streams = shares.values().stream()
                 .map(share -> share.stream)
@@ -182,6 +186,9 @@ final class PartitionedPuts {
         private volatile boolean interrupted;
         private long line;
 
+        /** Its thread, while that waits for the partition to open. Guarded by this. */
+        private @Nullable Thread opener;
+
         Share(int index) {
             this.index = index;
         }
@@ -193,6 +200,7 @@ final class PartitionedPuts {
                 return;
             }
             try {
+                awaitPartition();
                 PortWriter writer = options.streamWriter(cluster, whole, index);
                 try (Events own = new Events(cluster, writer)) {
                     events = own;
@@ -220,8 +228,41 @@ final class PartitionedPuts {
             stop(null);
         }
 
-        void interrupt() {
+        /** Without a timeout it outwaits an outage, as a stream that is open does. To give up would stop the others. */
+        private void awaitPartition() {
+            setOpener(Thread.currentThread());
+            try {
+                for (boolean first = true; ; first = false) {
+                    try {
+                        var _ = whole.partition(index);
+                        return;
+                    } catch (TidelockException e) {
+                        if (e.code() != TidelockException.Code.UNREACHABLE
+                                || options.timeout != null
+                                || interrupted
+                                || hasStoppedEarly()) {
+                            throw e;
+                        }
+                        if (first) {
+                            Output.note("Waiting for partition " + index + ", which is down or not deployed.");
+                        }
+                    }
+                }
+            } finally {
+                setOpener(null);
+                var _ = Thread.interrupted();
+            }
+        }
+
+        private synchronized void setOpener(@Nullable Thread thread) {
+            opener = thread;
+        }
+
+        synchronized void interrupt() {
             interrupted = true;
+            if (opener != null) {
+                opener.interrupt();
+            }
             Events own = events;
             if (own != null) {
                 own.end();

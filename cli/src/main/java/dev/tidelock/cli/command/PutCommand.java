@@ -96,7 +96,7 @@ final class PutCommand implements Callable<Integer> {
             when error.code() == TidelockException.Code.CONFLICT ->
                 throw Failure.badInput(String.valueOf(error.getMessage()));
             case Events.Rejected rejected -> throw rejected.error();
-            case Events.Ended _ -> Failure.REFUSED;
+            case Events.Ended _, Events.Surplus _ -> Failure.REFUSED;
         };
     }
 }

@@ -177,7 +177,7 @@ final class PutStream {
                 events.end();
                 settle(seq);
             }
-            case Events.Ended _ -> {}
+            case Events.Ended _, Events.Surplus _ -> {}
         }
     }
 

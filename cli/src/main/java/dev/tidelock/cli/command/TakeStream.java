@@ -2,6 +2,7 @@ package dev.tidelock.cli.command;
 
 import com.google.common.base.Joiner;
 import dev.tidelock.cli.Failure;
+import dev.tidelock.client.Leftovers;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.SessionOptions;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,11 +91,15 @@ final class TakeStream {
 
     int run() throws InterruptedException {
         events.endOnSignal(this::hurry);
+        if (count == ENDLESS) {
+            reader.onSurplus(events.surplus());
+        }
         ask(options.timeout);
         for (Events.Event event = events.next(); !(event instanceof Events.Ended); event = events.next()) {
-            asked--;
+            asked -= event instanceof Events.Surplus ? 0 : 1;
             switch (event) {
                 case Events.Completed(var outcome) -> write(outcome);
+                case Events.Surplus(var outcome) -> write(outcome);
                 case Events.Refused refused -> onRefused(refused);
                 case Events.Unknown unknown -> {
                     leave(unknown.seq());
@@ -170,6 +177,8 @@ final class TakeStream {
         boolean itemsCameSince = options.seq == null && written > 0 && left != null && left.isPositive();
         if (keptOnly) {
             wanted--;
+        } else if (setback != null && refused.passedAnItem()) {
+            Output.note("refused (" + refused.reason() + ").");
         } else if (!itemsCameSince || !refused.wasAskedFor()) {
             setback = setback == null ? refused : setback;
             events.end();
@@ -241,6 +250,21 @@ final class TakeStream {
                             keptOnly ? "the items" : Output.count(unwritten, "item"),
                             command(unwritten)));
         }
+        Leftovers left = reader.leftovers();
+        if (setback == null || (setback instanceof Events.Refused refused && refused.wasAskedFor())) {
+            // A refusal would pass for an empty port.
+            Events.Unknown doubt = left.unknown() > 0
+                    ? new Events.Unknown(0, Output.count(left.unknown(), "take") + " got no answer", false, 0)
+                    : null;
+            setback = Stream.of(events.unaskedPartition(), doubt, setback)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+        boolean strands = options.client == null && (unwritten > 0 || !left.isEmpty());
+        if (strands && unwritten == 0 && !(setback instanceof Events.Unknown unknown && !unknown.displaced())) {
+            Output.note("Items may be left under the name " + reader.client() + ". To get them: " + command(0));
+        }
         int exitCode = switch (setback) {
             case Events.Unknown unknown ->
                 options.reportUnknown(
@@ -249,8 +273,9 @@ final class TakeStream {
                         unknown,
                         count == 1 && options.client == null && partitions == 1
                                 ? options.repeat(reader, unknown.seq(), "take", port())
-                                : command(count == ENDLESS ? ENDLESS : wanted));
-            case Events.Rejected rejected -> throw rejected.error();
+                                : command(count == ENDLESS ? ENDLESS : Math.max(1, wanted)));
+            case Events.Rejected rejected ->
+                throw strands ? Failure.unknown(String.valueOf(rejected.error().getMessage())) : rejected.error();
             case Events.Refused refused
             when (count != ENDLESS || !refused.wasAskedFor()) && unwritten == 0 && wanted > 0 ->
                 options.reportRefused("take", reader, refused);
@@ -262,7 +287,7 @@ final class TakeStream {
                     .formatted(Output.count(written, "item")));
             exitCode = Failure.REFUSED;
         }
-        return safe ? exitCode : Failure.UNKNOWN;
+        return safe && !strands ? exitCode : Failure.UNKNOWN;
     }
 
     /** Returns false if the name's next run may write some lines again. */

@@ -128,6 +128,7 @@ final class FakeStream implements StreamObserver<Request> {
                         .setDone(client.done)
                         .setWithdrawn(request.getWithdraw())
                         .setSavesRequests(cluster.savesRequests)
+                        .setSavedThrough(client.nextSeq - 1)
                         .addAllFallbacks(cluster.addresses()))
                 .build());
     }
@@ -150,6 +151,11 @@ final class FakeStream implements StreamObserver<Request> {
         for (Takes takes : request.getTakesList()) {
             for (int i = 0; i < takes.getCount(); i++) {
                 accept(takes.getFirstSeq() + i, null, takes.hasTimeoutMs() ? takes.getTimeoutMs() : NEVER_MILLIS);
+            }
+            if (cluster.savesRequests) {
+                answer(Response.newBuilder()
+                        .setSavedThrough(takes.getFirstSeq() + takes.getCount() - 1)
+                        .build());
             }
         }
         while (request.getCancel() && client.head() != null) {
