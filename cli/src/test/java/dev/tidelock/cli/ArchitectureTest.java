@@ -217,6 +217,7 @@ class ArchitectureTest {
                         "epochMillis",
                         "turnNanos",
                         "streamBytes",
+                        "pieceBytes",
                         "runAside",
                         "suspects",
                         "recovery",

@@ -61,6 +61,11 @@ public interface Host {
         return 16 << 10;
     }
 
+    /** About the size of each record in which a moving part is sent, and after which it is weighed. */
+    default int pieceBytes() {
+        return 256 << 10;
+    }
+
     /** Runs a job while turns go on. Deployments get equal shares, however many jobs they have. */
     void runAside(long deployment, Job job);
 

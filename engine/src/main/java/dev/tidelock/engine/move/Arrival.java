@@ -21,8 +21,6 @@ import java.util.stream.Stream;
  * The source is then asked to keep it, and one that has left already arrives halted.
  */
 final class Arrival {
-    /** Weighing takes a look at every end and client, so it is done once for so many bytes of records. */
-    private static final int STRIDE_BYTES = 256 << 10;
 
     final PartId id;
     private final Moves moves;
@@ -105,7 +103,8 @@ final class Arrival {
         }
         unweighedBytes += transfer.getRecord().size();
         boolean halted = moves.isHalted(part);
-        if (unweighedBytes >= STRIDE_BYTES && !halted) {
+        // Weighing takes a look at every end and client, so it is not done for each small record.
+        if (unweighedBytes >= context.host.pieceBytes() && !halted) {
             unweighedBytes = 0;
             heapBytes = Weight.ofArriving(part);
         }

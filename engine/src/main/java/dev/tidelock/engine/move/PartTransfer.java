@@ -16,7 +16,6 @@ import java.util.Deque;
 
 /** One attempt to copy a part, within one session of a link: its state at the start, and then every change to it. */
 final class PartTransfer {
-    private static final int PIECE_BYTES = 256 << 10;
     /** Small, since the target's other connectors wait for the same records. */
     private static final long LEAST_WINDOW_BYTES = 2L << 20;
 
@@ -78,7 +77,7 @@ final class PartTransfer {
         while (!isAllSent() && unsavedBytes < windowBytes()) {
             ByteString record;
             if (state.hasMore()) {
-                record = state.next(PIECE_BYTES);
+                record = state.next(context.host.pieceBytes());
                 stateBytes += record.size();
             } else {
                 record = backlog.remove();

@@ -60,6 +60,7 @@ final class Leadership {
         this.machine = new Machine(clock::nanos, () -> random.nextLong(slowestNanos), turnNanos, this::runAside);
         machine.chunks = world.disk.connect(answer -> input(_ -> answer.run()));
         machine.streamBytes = shard.id % 4 == 3 ? machine.streamBytes : 1;
+        machine.pieceBytes = world.pieceBytes;
         engine.attach(machine);
         wakeAt(clock.nanos());
     }

@@ -26,6 +26,7 @@ final class Machine implements Host, Door {
 
     int level = Host.super.level();
     long streamBytes = Host.super.streamBytes();
+    int pieceBytes = Host.super.pieceBytes();
     long recovery;
     long revokedToken;
     long openNanos = Long.MAX_VALUE;
@@ -51,6 +52,11 @@ final class Machine implements Host, Door {
     @Override
     public long streamBytes() {
         return streamBytes;
+    }
+
+    @Override
+    public int pieceBytes() {
+        return pieceBytes;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Host;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
@@ -17,6 +18,8 @@ import java.util.TreeMap;
 /** A simulated cluster with one connector deployed, and its clients. */
 final class World {
     static final String NAME = "c";
+
+    private static final List<Integer> PIECE_BYTES = List.of(1, 100, Host.NONE.pieceBytes());
 
     final Clock clock = new Clock();
     final Map<Integer, Shard> shards = new TreeMap<>();
@@ -34,6 +37,9 @@ final class World {
     final RefusalOracle refusalOracle = new RefusalOracle(this);
     final Tripwire tripwire = new Tripwire(this);
     final Limiter limiter = new Limiter(this);
+    /** See {@link Host#pieceBytes}. With 1, a moving part is cut between any two effects. */
+    final int pieceBytes;
+
     final Pace pace;
     final Network network;
     final ChunkDisk disk;
@@ -56,6 +62,8 @@ final class World {
     /** Returns once the connector is deployed. */
     World(Scenario scenario, Pace pace, SplittableRandom random) {
         this.pace = pace;
+        this.pieceBytes =
+                PIECE_BYTES.get(Math.floorMod(scenario.connector().toString().length(), PIECE_BYTES.size()));
         this.logOracle = new LogOracle(this, scenario.connector());
         this.random = random;
         this.network = new Network(clock, pace, random.split(), shards);
