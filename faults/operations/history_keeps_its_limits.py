@@ -75,7 +75,7 @@ def through_changes(cluster: Cluster) -> dict[str, bool]:
             cluster.cli("put", "split/in", client, "--client", f"w{number}-{client}").check()
         cluster.cli("take", "split/out", "--count", 6).check()
         before = steps(cluster, "split")
-    cluster.try_deploy("split", QUEUE, "--yes").check()
+    cluster.try_deploy("split", QUEUE, "--history", "none", "--yes").check()
     cluster.cli("put", "split/in", 1).check()
     cluster.cli("undeploy", "split", "--force").check()
     outlives = steps(cluster, "split") == before

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Collect;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
@@ -40,6 +41,8 @@ public interface ClusterAdmin {
     Undeploy.Reply undeploy(Undeploy request);
 
     Purge.Reply purge(Purge request);
+
+    Collect.Reply collect(Collect request);
 
     Dead.Page listDead(Dead.Listing request);
 

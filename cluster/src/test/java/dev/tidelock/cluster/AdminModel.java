@@ -38,7 +38,7 @@ final class AdminModel {
                     name,
                     plain.connector(),
                     plain.placement(),
-                    plain.settings(),
+                    plain.fullSettings(),
                     false,
                     true,
                     List.of(),

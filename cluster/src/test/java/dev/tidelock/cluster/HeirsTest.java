@@ -106,7 +106,7 @@ class HeirsTest {
                 "queue",
                 plain.connector(),
                 List.of(),
-                plain.settings(),
+                plain.fullSettings(),
                 false,
                 true,
                 List.of("in->out=in->m"),

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,12 @@ public interface Admin {
      */
     Session openClosed(
             long deployment, String port, Operation operation, String client, Opening opening, Caller caller);
+
+    /** Up to so many of the wanted clients that have outcomes at the part's closed ports. */
+    void closedClients(long deployment, Predicate<String> wanted, int most, Consumer<List<KeptClient>> saved);
+
+    /** Says done for a client at a closed port. It needs level 4, and no other deployment may be fetching that port. */
+    void releaseClosed(long deployment, String port, Operation operation, String client, long seq, Runnable saved);
 
     /** Begins a generation that nobody holds for each client of a frozen part, as a resume would. */
     void endGenerations(long deployment, Runnable saved);

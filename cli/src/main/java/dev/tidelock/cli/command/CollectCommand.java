@@ -7,8 +7,11 @@ import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
+import dev.tidelock.cluster.api.Port;
 import dev.tidelock.keys.PartitionNames;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +29,8 @@ import picocli.CommandLine.Parameters;
         },
         description = "Prints, one a line, the items that the client took but did not say `done` for; it may have"
                 + " handled some of them. Then it says `done` for them. At an input there are no items, only"
-                + " outcomes to release. The name keeps its next seq, so a client that comes back goes on from there.")
+                + " outcomes to release. The name keeps its next seq, so a client that comes back goes on from there."
+                + " It also finds what is left at a port that no longer runs, or at a partition that is gone.")
 final class CollectCommand implements Callable<Integer> {
     @Parameters(paramLabel = "CONNECTOR/PORT", description = "The port.")
     String port;
@@ -50,6 +54,10 @@ final class CollectCommand implements Callable<Integer> {
 
     private long outcomes;
     private long items;
+    private boolean known;
+    private boolean runs;
+    private Set<Port> closedPorts = Set.of();
+    private final List<String> down = new ArrayList<>();
 
     @Override
     public Integer call() throws InterruptedException {
@@ -61,37 +69,87 @@ final class CollectCommand implements Callable<Integer> {
         options.cluster = cluster;
         options.output = output;
         try (Tidelock connection = cluster.connect()) {
-            PortSession found = find(connection, port, options);
-            List<String> ports = found.isPartitioned()
-                    ? found.partitionIndexes().stream()
-                            .map(index -> PartitionNames.of(port, index))
-                            .toList()
-                    : List.of(port);
-            boolean known = false;
-            for (String at : ports) {
-                PortSession there = found.isPartitioned() ? find(connection, at, options) : found;
-                if (there.nextSeqAtOpen() > 1) {
-                    known = true;
-                    int exitCode = collect(connection, there, options);
-                    if (exitCode != 0) {
-                        return exitCode;
-                    }
-                } else if (erase) {
-                    // The port may know the name all the same, for a session that opened it.
-                    erase(connection, at, 1);
-                }
+            // What is closed is older than what runs.
+            var closed = new ClosedOutcomes(connection, port, client, output.json, keep);
+            int exitCode = unlessDown(port, closed::collect);
+            outcomes = closed.outcomes;
+            items = closed.items;
+            known = outcomes > 0;
+            closedPorts = closed.ports;
+            exitCode = exitCode == 0 ? collectWhereItRuns(connection, options) : exitCode;
+            if (exitCode != 0) {
+                return exitCode;
             }
-            if (!known) {
+            if (!known && down.isEmpty()) {
                 throw Failure.badInput(
                         "'" + client + "' has settled no operation at " + port + ", so there is nothing to collect."
                                 + (erase ? " The name is free." : "") + " `tidelock inspect` lists the clients.");
             }
-            Output.note("%s had %s, with %s.%s"
-                    .formatted(
-                            client,
-                            Output.count(outcomes, "kept outcome"),
-                            Output.count(items, "item"),
-                            keep ? "" : erase ? " It is erased." : " It keeps only its next seq."));
+            String had = "%s had %s, with %s."
+                    .formatted(client, Output.count(outcomes, "kept outcome"), Output.count(items, "item"));
+            if (!down.isEmpty()) {
+                throw Failure.unknown(had + " It may have more, so run this again. " + String.join("; ", down));
+            }
+            Output.note(had + (keep ? "" : erase && runs ? " It is erased." : " It keeps only its next seq."));
+            return 0;
+        }
+    }
+
+    private int collectWhereItRuns(Tidelock connection, OperationOptions options) throws InterruptedException {
+        PortSession found;
+        try {
+            found = find(connection, port, options);
+        } catch (TidelockException e) {
+            if (!known || e.code() != TidelockException.Code.NOT_FOUND) {
+                throw e;
+            }
+            return 0;
+        }
+        runs = true;
+        if (!found.isPartitioned()) {
+            return collectAt(connection, found, options);
+        }
+        for (int index : found.partitionIndexes()) {
+            String at = PartitionNames.of(port, index);
+            int exitCode = unlessDown(at, () -> collectAt(connection, find(connection, at, options), options));
+            if (exitCode != 0) {
+                return exitCode;
+            }
+        }
+        return 0;
+    }
+
+    private int collectAt(Tidelock connection, PortSession found, OperationOptions options)
+            throws InterruptedException {
+        // A session that only reads opens at a closed port too.
+        if (closedPorts.contains(new Port(found.port(), found instanceof PortWriter ? "put" : "take"))) {
+            return 0;
+        }
+        if (nextSeq(found) > 1) {
+            known = true;
+            return collect(connection, found, options);
+        }
+        if (erase) {
+            // The port may know the name all the same, for a session that opened it.
+            erase(connection, found.port(), 1);
+        }
+        return 0;
+    }
+
+    private interface Step {
+        int run() throws InterruptedException;
+    }
+
+    /** A partition that is down holds up no other. One that is undeployed has closed ports. */
+    private int unlessDown(String at, Step step) throws InterruptedException {
+        try {
+            return step.run();
+        } catch (TidelockException e) {
+            switch (e.code()) {
+                case UNREACHABLE -> down.add(at + " does not answer: " + e.getMessage());
+                case NOT_FOUND -> {}
+                default -> throw e;
+            }
             return 0;
         }
     }
@@ -105,7 +163,7 @@ final class CollectCommand implements Callable<Integer> {
     }
 
     private int collect(Tidelock connection, PortSession found, OperationOptions options) throws InterruptedException {
-        long kept = found.nextSeqAtOpen() - found.doneAtOpen() - 1;
+        long kept = nextSeq(found) - found.doneAtOpen() - 1;
         outcomes += kept;
         if (found instanceof PortReader && kept > 0) {
             SessionOptions reading = options.session().startingAt(found.doneAtOpen() + 1);
@@ -120,9 +178,9 @@ final class CollectCommand implements Callable<Integer> {
             }
         }
         if (erase) {
-            erase(connection, found.port(), found.nextSeqAtOpen());
+            erase(connection, found.port(), nextSeq(found));
         } else if (!keep) {
-            release(connection, found.port(), found.nextSeqAtOpen() - 1);
+            release(connection, found.port(), nextSeq(found) - 1);
         }
         return 0;
     }
@@ -147,8 +205,13 @@ final class CollectCommand implements Callable<Integer> {
 
     private long nextSeq(Tidelock connection, String at, SessionOptions options) {
         try (PortSession session = open(connection, at, options)) {
-            return (session instanceof PortWriter writer ? writer.appending() : session).nextSeqAtOpen();
+            return nextSeq(session);
         }
+    }
+
+    /** Nothing is replayed here, so a writer's numbers may be from another division. */
+    private static long nextSeq(PortSession session) {
+        return (session instanceof PortWriter writer ? writer.appending() : session).nextSeqAtOpen();
     }
 
     private PortSession open(Tidelock connection, String at, SessionOptions session) {

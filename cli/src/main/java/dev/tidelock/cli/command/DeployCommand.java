@@ -1,12 +1,11 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cluster.api.ChosenSettings;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
-import dev.tidelock.model.Recording;
-import dev.tidelock.model.Settings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,11 +13,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
         name = "deploy",
@@ -46,31 +48,33 @@ final class DeployCommand implements Callable<Integer> {
             names = "--patience",
             paramLabel = "TIME",
             description = "How long younger steps may be held back for a request whose partners never wait together."
-                    + " Raise it for slow partners, up to 1m. 0 turns that off. Default: 1s.")
+                    + " Raise it for slow partners, up to 1m. 0 turns that off. Default: as it runs, or 1s.")
     @Nullable
     Duration patience;
 
     @Option(
             names = "--max-bytes",
             paramLabel = "SIZE",
-            converter = ByteSize.class,
+            converter = SizeOrNone.class,
             description =
-                    "Hold its writers back once its buffers and its history hold this much, such as 50GiB. Default: what the disks allow.")
+                    "Hold its writers back once its buffers and its history hold this much, such as 50GiB. `none` leaves that to the disks. Default: as it runs, or none.")
     @Nullable
     Long maxBytes;
 
     @Option(
             names = "--history",
             paramLabel = "TIME",
+            converter = MillisOrNone.class,
             description =
-                    "Record each step that completes a put or a take, or sets an item aside, and keep it so long, such as 30d. `history` prints them.")
+                    "Record each step that completes a put or a take, or sets an item aside, and keep it so long, such as 30d. `history` prints them. `none` records no more. Default: as it runs, or none.")
     @Nullable
-    Duration history;
+    Long historyMs;
 
     @Option(
             names = "--history-key",
             paramLabel = "FIELD[,...]",
-            description = "Where values have the key that `history --key` finds, such as order.id.")
+            description =
+                    "Where values have the key that `history --key` finds, such as order.id. '' is no key. Default: as it runs, or none.")
     @Nullable
     String historyKey;
 
@@ -102,7 +106,7 @@ final class DeployCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String name = Objects.requireNonNullElse(givenName, source.name());
-        Settings settings = settings();
+        ChosenSettings settings = settings();
         Deploy.Partitions partitions = partitionOptions.asked(name);
         Connector connector = source.compile();
         List<PlacementRule> rules = source.rules(connector, this::sites);
@@ -127,15 +131,43 @@ final class DeployCommand implements Callable<Integer> {
                 "Changed " + name);
     }
 
-    private Settings settings() {
-        if (history == null && historyKey != null) {
-            throw Failure.badInput("--history-key goes with --history");
-        }
+    private ChosenSettings settings() {
         try {
-            return Settings.orDefaults(patience == null ? null : patience.toMillis(), maxBytes)
-                    .withHistory(history == null ? null : new Recording(history.toMillis(), historyKey));
+            return new ChosenSettings(
+                    patience == null ? null : patience.toMillis(),
+                    maxBytes,
+                    null,
+                    historyMs == null && historyKey == null
+                            ? null
+                            : new ChosenSettings.History(historyMs, historyKey, null));
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Reads {@code none}, or an amount above 0. */
+    private static long amountOrNone(String text, ToLongFunction<String> read) {
+        if (text.equals("none")) {
+            return ChosenSettings.NONE;
+        }
+        long amount = read.applyAsLong(text);
+        if (amount <= 0) {
+            throw new TypeConversionException("'" + text + "' must be above 0, or else 'none'");
+        }
+        return amount;
+    }
+
+    static final class SizeOrNone implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return amountOrNone(text, new ByteSize()::convert);
+        }
+    }
+
+    static final class MillisOrNone implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return amountOrNone(text, time -> Durations.parse(time).toMillis());
         }
     }
 

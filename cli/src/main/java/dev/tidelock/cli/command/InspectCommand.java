@@ -131,6 +131,7 @@ final class InspectCommand implements Callable<Integer> {
                 first.cells(),
                 first.deadLetters(),
                 first.ports(),
+                first.closedPorts(),
                 Stream.concat(first.unreachable().stream(), more.unreachable().stream())
                         .distinct()
                         .toList(),
@@ -184,8 +185,8 @@ final class InspectCommand implements Callable<Integer> {
         var subscribers = new SubscriberTable();
         reply.buffers().forEach(buffer -> subscribers.add(reply.connector(), buffer.name(), buffer.log()));
         subscribers.print();
-        List<Map.Entry<String, Inspect.Client>> clients = reply.ports().stream()
-                .flatMap(port -> port.clients().stream().map(client -> Map.entry(port.name(), client)))
+        List<Map.Entry<String, Inspect.Client>> clients = Stream.concat(
+                        clientsAt(reply.ports(), ""), clientsAt(reply.closedPorts(), " (closed)"))
                 .toList();
         Output.table("PORT,CLIENT,DONE,NEXT SEQ,KEPT OUTCOMES,WAITING", clients, entry -> {
             Inspect.Client client = entry.getValue();
@@ -201,6 +202,11 @@ final class InspectCommand implements Callable<Integer> {
         if (!reply.unreachable().isEmpty()) {
             Output.line("Ports on shards that did not answer may have clients that are not listed.");
         }
+    }
+
+    private static Stream<Map.Entry<String, Inspect.Client>> clientsAt(List<Inspect.PortClients> ports, String remark) {
+        return ports.stream()
+                .flatMap(port -> port.clients().stream().map(client -> Map.entry(port.name() + remark, client)));
     }
 
     private void printItems(String heading, Inspect.BufferContent buffer) {

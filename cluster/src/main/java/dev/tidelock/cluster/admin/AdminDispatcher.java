@@ -7,6 +7,7 @@ import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Collect;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
@@ -34,6 +35,8 @@ import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.deploy.CheckedDeploy;
+import dev.tidelock.cluster.control.deploy.Collects;
 import dev.tidelock.cluster.control.join.Adoption;
 import dev.tidelock.cluster.control.join.Quarantine;
 import dev.tidelock.cluster.control.join.ViewKeeper;
@@ -163,7 +166,7 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     @Override
     public Deploy.Reply deploy(Deploy request) {
-        Controller.Checked checked = deployCheck.check(request);
+        CheckedDeploy checked = deployCheck.check(request);
         Subject subject = Subject.connector(request.name());
         // A leader of release 0.5.0 would overlook them.
         if ((request.partitions() != null || !subject.key().equals(request.name())) && fresh().level() < Levels.TYPED) {
@@ -171,7 +174,7 @@ public final class AdminDispatcher implements ClusterAdmin {
                     ClusterException.Kind.REFUSED,
                     "partitions need all servers on release 0.6.0, and then `tidelock upgrade --finish`");
         }
-        Recording history = request.settings().history();
+        Recording history = request.fullSettings().history();
         if (history != null) {
             requireHistories(fresh());
         }
@@ -450,15 +453,34 @@ public final class AdminDispatcher implements ClusterAdmin {
     }
 
     @Override
+    public Collect.Reply collect(Collect request) {
+        Look look = look();
+        Collect.Place after = request.after();
+        if (request.port() == null
+                || request.client() == null
+                || (after != null && (after.port() == null || after.operation() == null))) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "it needs a port and a client, and any `after` as it was given");
+        }
+        return Collects.rows(look.catalog(), request.port()).isEmpty()
+                ? Collect.Reply.END
+                : leaderCalls.call(Shard.CATALOG, Controller.COLLECT, request, DEPLOY_PATIENCE);
+    }
+
+    @Override
     public Inspect.Reply inspect(Inspect request) {
         Look look = lookFor(request.connector());
+        var closed = new ClosedPortCensus(look.catalog(), request.connector(), calls, leaderCalls);
+        if (closed.isAllThatIsLeft()) {
+            return closed.alone(look.unconfirmed());
+        }
         Deployment deployment = look.catalog().requireDeployed(request.connector());
         return MemoryPlan.ofServer()
                 .work
                 .run(
                         WorkPool.Task.QUESTION,
                         Footprint.toDescribe(deployment.layout()),
-                        () -> inspector.inspect(deployment, request, look.unconfirmed()));
+                        () -> inspector.inspect(deployment, request, closed, look.unconfirmed()));
     }
 
     @Override

@@ -4,14 +4,12 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.catalog.Digests;
 import dev.tidelock.cluster.catalog.Footprint;
-import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.deploy.CheckedDeploy;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;
-import dev.tidelock.compiler.Separability;
 import dev.tidelock.keys.PartitionNames;
-import dev.tidelock.model.Recording;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,7 +22,7 @@ final class DeployCheck {
 
     private final DeadlockCheck deadlocks = new DeadlockCheck();
 
-    Controller.Checked check(Deploy request) {
+    CheckedDeploy check(Deploy request) {
         requireName(request.name());
         checkPartitions(request);
         if (request.connector() == null || request.placement().stream().anyMatch(Objects::isNull)) {
@@ -52,24 +50,12 @@ final class DeployCheck {
                         () -> checkMeaning(request));
     }
 
-    private Controller.Checked checkMeaning(Deploy request) {
+    private CheckedDeploy checkMeaning(Deploy request) {
         String meaning = Digests.ofMeaning(request.connector());
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);
         }
-        return new Controller.Checked(
-                withResultPorts(request), Digests.ofDeploy(meaning, request.placement(), request.settings()));
-    }
-
-    private static Deploy withResultPorts(Deploy request) {
-        Recording asked = request.settings().history();
-        return asked == null
-                ? request
-                : request.with(request.settings()
-                        .withHistory(new Recording(
-                                asked.keepMs(),
-                                asked.key(),
-                                new Separability(request.connector(), null).resultPorts())));
+        return CheckedDeploy.of(request, meaning);
     }
 
     private static void checkPartitions(Deploy request) {

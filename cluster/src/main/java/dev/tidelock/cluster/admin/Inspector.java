@@ -82,7 +82,7 @@ final class Inspector {
         });
     }
 
-    Inspect.Reply inspect(Deployment deployment, Inspect request, boolean unconfirmed) {
+    Inspect.Reply inspect(Deployment deployment, Inspect request, ClosedPortCensus closed, boolean unconfirmed) {
         int limit = request.limit() == 0 ? DEFAULT_ITEMS : request.limit();
         if (limit < 0 || limit > MAX_ITEMS) {
             throw new ClusterException(
@@ -90,13 +90,14 @@ final class Inspector {
         }
         inspecting.acquireUninterruptibly();
         try {
-            return inspect(deployment, limit, request, unconfirmed);
+            return inspect(deployment, limit, request, closed, unconfirmed);
         } finally {
             inspecting.release();
         }
     }
 
-    private Inspect.Reply inspect(Deployment deployment, int limit, Inspect request, boolean unconfirmed) {
+    private Inspect.Reply inspect(
+            Deployment deployment, int limit, Inspect request, ClosedPortCensus closed, boolean unconfirmed) {
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
         ItemCensus items = items(layout, ends, limit, request);
@@ -118,7 +119,11 @@ final class Inspector {
                         .filter(end -> end.kind().port())
                         .map(Inspector::clients)
                         .toList(),
-                inWords(ends, Stream.concat(ends.silent().stream(), items.silent().stream())),
+                closed.ports,
+                Stream.concat(
+                                inWords(ends, Stream.concat(ends.silent().stream(), items.silent().stream())).stream(),
+                                closed.unreachable.stream())
+                        .toList(),
                 unconfirmed,
                 request.key() == null ? null : items.next(),
                 ends.historyBytes());

@@ -27,7 +27,7 @@ public record Deploy(
         String name,
         Connector connector,
         List<PlacementRule> placement,
-        Settings settings,
+        ChosenSettings settings,
         boolean force,
         boolean confirm,
         List<String> keep,
@@ -38,7 +38,7 @@ public record Deploy(
         keep = Objects.requireNonNullElse(keep, List.of());
         drop = Objects.requireNonNullElse(drop, List.of());
         placement = Objects.requireNonNullElse(placement, List.of());
-        settings = Objects.requireNonNullElse(settings, Settings.DEFAULT);
+        settings = Objects.requireNonNullElseGet(settings, () -> new ChosenSettings(null, null, null, null));
     }
 
     public Deploy(String name, Connector connector, List<PlacementRule> placement, boolean force, boolean confirm) {
@@ -65,7 +65,7 @@ public record Deploy(
             List<String> keep,
             List<String> drop,
             boolean reuse) {
-        this(name, connector, placement, settings, force, confirm, keep, drop, reuse, null);
+        this(name, connector, placement, ChosenSettings.of(settings), force, confirm, keep, drop, reuse, null);
     }
 
     public Deploy withPartitions(@Nullable Partitions wanted) {
@@ -73,13 +73,28 @@ public record Deploy(
     }
 
     public Deploy with(Settings other) {
-        return new Deploy(name, connector, placement, other, force, confirm, keep, drop, reuse, partitions);
+        return new Deploy(
+                name, connector, placement, ChosenSettings.of(other), force, confirm, keep, drop, reuse, partitions);
+    }
+
+    /** With a default for each that it does not name. */
+    public Settings fullSettings() {
+        return settings.over(Settings.DEFAULT);
     }
 
     /** The same for one partition. */
     public Deploy forPartition(String partition, @Nullable Partitioning partitioning) {
         return new Deploy(
-                partition, connector, placement, settings.with(partitioning), force, confirm, keep, drop, reuse, null);
+                partition,
+                connector,
+                placement,
+                ChosenSettings.of(fullSettings().with(partitioning)),
+                force,
+                confirm,
+                keep,
+                drop,
+                reuse,
+                null);
     }
 
     /**

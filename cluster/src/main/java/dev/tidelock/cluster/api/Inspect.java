@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonRawValue;
 import dev.tidelock.engine.Admin.Bookmark;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,8 @@ public record Inspect(
      * See {@link Status.Reply} for {@code unconfirmed}.
      *
      * @param cells those that hold something other than their initial content
+     * @param closedPorts the clients that have outcomes at ports that no longer run, each named as {@code CONNECTOR/PORT}. The first
+     *     partition that runs also lists those of the partitions that do not.
      * @param unreachable in words, the parts that did not answer. Their ports and cells are left out.
      */
     public record Reply(
@@ -40,6 +43,7 @@ public record Inspect(
             List<BufferContent> cells,
             BufferContent deadLetters,
             List<PortClients> ports,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PortClients> closedPorts,
             List<String> unreachable,
             boolean unconfirmed,
 
@@ -47,7 +51,11 @@ public record Inspect(
             Rest next,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long historyBytes) {}
+            Long historyBytes) {
+        public Reply {
+            closedPorts = Objects.requireNonNullElse(closedPorts, List.of());
+        }
+    }
 
     /**
      * A buffer and its oldest items.

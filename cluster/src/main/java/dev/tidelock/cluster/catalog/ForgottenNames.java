@@ -5,11 +5,14 @@ import static java.util.function.Predicate.not;
 
 import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.keys.Routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +31,15 @@ public final class ForgottenNames {
                 Fact.FORGOTTEN,
                 key(name),
                 Stream.concat(row(edit, name).stream(), Stream.of(entry(name))).toList());
+    }
+
+    /** As {@link #admit}, for the name and all its partitions. Its old requests may go to any of them now. */
+    public static void admitFamily(Edit edit, String whole, boolean reuse) {
+        if (!edit.base().facts().table(Fact.FORGOTTEN).rows().isEmpty()) {
+            admit(edit, whole, reuse);
+            IntStream.range(0, Routing.MAX_PARTITIONS)
+                    .forEach(index -> admit(edit, PartitionNames.of(whole, index), reuse));
+        }
     }
 
     /** Refuses a forgotten name, unless it is to be reused. It then counts as forgotten no longer. */

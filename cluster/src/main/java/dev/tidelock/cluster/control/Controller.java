@@ -6,6 +6,7 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Collect;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
@@ -24,6 +25,8 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
+import dev.tidelock.cluster.control.deploy.CheckedDeploy;
+import dev.tidelock.cluster.control.deploy.Collects;
 import dev.tidelock.cluster.control.deploy.Deployer;
 import dev.tidelock.cluster.control.deploy.LetterReleases;
 import dev.tidelock.cluster.control.deploy.PartitionDeploys;
@@ -91,15 +94,10 @@ public final class Controller implements Copy.CatalogDuty {
     private static final Duration REVIEW_EVERY = Duration.ofMillis(500);
     private static final Duration HAIL_EVERY = Duration.ofSeconds(2);
 
-    /**
-     * A deploy that has been checked.
-     *
-     * @param digest of the connector and its rules
-     */
-    public record Checked(Deploy request, String digest) {}
-
-    public static final Method<Checked, Deploy.Reply> DEPLOY =
-            new Method<>("deploy", Checked.class, Deploy.Reply.class);
+    public static final Method<CheckedDeploy, Deploy.Reply> DEPLOY =
+            new Method<>("deploy", CheckedDeploy.class, Deploy.Reply.class);
+    public static final Method<Collect, Collect.Reply> COLLECT =
+            new Method<>("collect", Collect.class, Collect.Reply.class);
     public static final Method<Undeploy, Undeploy.Reply> UNDEPLOY =
             new Method<>("undeploy", Undeploy.class, Undeploy.Reply.class);
     public static final Method<Membership.Drain, Membership.Reply> DRAIN =
@@ -207,6 +205,7 @@ public final class Controller implements Copy.CatalogDuty {
             new Mending(term.writer(), term.deployer(), calls, leaders).mend(request);
             return true;
         });
+        serve(COLLECT, (term, request) -> new Collects(term.writer(), term.deployer(), leaders).collect(request));
         serveEdit(REVOKE, (edit, request) -> edit.revoke(request.jti()));
         serveEdit(SetAsideWatch.REPORT, (edit, report) -> report.copy().record(edit, report.harmless()));
         serveEdit(DISMISS, (edit, request) -> request.ids().forEach(id -> SetAsideCopy.dismiss(edit, id)));
@@ -361,7 +360,7 @@ public final class Controller implements Copy.CatalogDuty {
     /** A deploy that names no version can make a new connector, or be compared with one that runs. */
     private static ByteString deploy(Term term, Changes.Copy copy, WorkPool.Lease lease) {
         Rollbacks.requireWorking(term.writer().committed());
-        Checked checked = Codec.read(copy.request(), Checked.class);
+        CheckedDeploy checked = Codec.read(copy.request(), CheckedDeploy.class);
         Deploy request = checked.request();
         Function<Supplier<Deploy.Reply>, Deploy.Reply> withRoom = work -> answer(DEPLOY, () -> {
             // The trial start holds all its compiled expressions.
@@ -376,13 +375,13 @@ public final class Controller implements Copy.CatalogDuty {
                             copy,
                             Subject.connector(request.name()),
                             () -> {},
-                            attempt -> withRoom.apply(() -> term.deploys().deploy(request, checked.digest(), attempt)));
+                            attempt -> withRoom.apply(() -> term.deploys().deploy(checked, attempt)));
         } catch (StaleVersionException stale) {
             if (!copy.ifVersion().isEmpty()) {
                 throw stale;
             }
-            return Codec.pack(withRoom.apply(
-                    () -> term.deploys().compare(request, checked.digest()).orElseThrow(() -> stale)));
+            return Codec.pack(
+                    withRoom.apply(() -> term.deploys().compare(checked).orElseThrow(() -> stale)));
         }
     }
 

@@ -56,4 +56,15 @@ class PruningTest {
         ForgottenNames.admit(
                 new Edit(Catalogs.edited(catalog, edit -> ForgottenNames.admit(edit, "gone", true))), "gone", false);
     }
+
+    @Test
+    void aForgottenNameNeedsReuseHoweverItIsDivided() {
+        for (String row : List.of("gone", "gone@0", "gone@1023")) {
+            Catalog catalog = Catalogs.edited(Catalogs.crowd(1), edit -> ForgottenNames.add(edit, row));
+
+            ForgottenNames.admitFamily(new Edit(catalog), "other", false);
+            assertThatThrownBy(() -> ForgottenNames.admitFamily(new Edit(catalog), "gone", false))
+                    .hasMessageContaining("--reuse");
+        }
+    }
 }

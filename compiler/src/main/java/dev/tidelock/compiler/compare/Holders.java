@@ -330,13 +330,19 @@ final class Holders {
         }
     }
 
+    /** A pool's {@code fits} only chooses among items and alters none, so an edit of it leaves no item partway. */
+    private static long label(Primitive primitive) {
+        return primitive instanceof Primitive.Rules rules && rules.picksFromPool()
+                ? Hashes.of("picker")
+                : Hashes.of(Json.write(primitive).toStringUtf8());
+    }
+
     private void addChannel(Channel channel, StateNames names) {
         Primitive primitive = channel.primitive();
         int vertex = graph.add(
                 primitive instanceof Primitive.Sync
                         ? FlowGraph.PLAIN
-                        : labels.computeIfAbsent(
-                                primitive, _ -> Hashes.of(Json.write(primitive).toStringUtf8())));
+                        : labels.computeIfAbsent(primitive, _ -> label(primitive)));
         boolean ordered = primitive instanceof Primitive.Rules || primitive instanceof Primitive.PriorityMerger;
         connect(vertex, channel, ordered);
         if (primitive instanceof Primitive.Filter

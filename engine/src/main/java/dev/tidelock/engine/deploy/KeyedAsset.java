@@ -6,7 +6,6 @@ import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stake;
 import dev.tidelock.engine.Stock;
-import dev.tidelock.engine.keyed.CancelledLeases;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.KeyQueue;
@@ -98,7 +97,7 @@ record KeyedAsset(KeyedStore keyed) implements Asset {
     private static boolean outlivesJobs(Effect.OnTable effect) {
         return switch (effect) {
             case Effect.ConfirmingPort _, Effect.Arrears _ -> true;
-            case Effect.Row row -> CancelledLeases.isOne(row.row());
+            case Effect.Row row -> row.row().isCancelledLease();
             case Effect.Tally _,
                     Effect.PageOut _,
                     Effect.DropRow _,

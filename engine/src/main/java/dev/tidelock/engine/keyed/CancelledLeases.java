@@ -26,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its handler may still run, so the row <i>holds</i> its key until the attempt is reported or its lease ends. As for any attempt, that does not
  * end while it lies in a buffer. The row then loses its key, as all did in 0.6.0. It stays until its time, and the latest ones for as long as there is memory.
  */
-public final class CancelledLeases {
-    /** As the first mark of a row. The second is 1 while no take has got the attempt. The third is the ticket's serial, as for a job. */
-    private static final long CODE = -1;
+final class CancelledLeases {
 
     private static final int KEPT_PAST_LEASE = 1024;
 
@@ -70,17 +68,13 @@ public final class CancelledLeases {
         this.trail = trail;
         this.leaseNanos = leaseNanos;
         this.onRelease = onRelease;
-        table.store.rows().stream().filter(CancelledLeases::isOne).forEach(row -> {
+        table.store.rows().stream().filter(TableRow::isCancelledLease).forEach(row -> {
             if (row.key.isEmpty()) {
                 released.add(row.id);
             } else {
                 var _ = hold(new Ticket(row.id, row.mark(2)), row.key, row.timeNanos, row.mark(1) == 1);
             }
         });
-    }
-
-    public static boolean isOne(TableRow row) {
-        return row.mark(0) == CODE;
     }
 
     int size() {
@@ -94,7 +88,7 @@ public final class CancelledLeases {
 
     boolean has(Ticket ticket) {
         return table.store.rows().has(ticket.job())
-                && isOne(table.row(ticket.job()))
+                && table.row(ticket.job()).isCancelledLease()
                 && table.row(ticket.job()).mark(2) == ticket.serial();
     }
 
@@ -195,7 +189,7 @@ public final class CancelledLeases {
     }
 
     private void save(Hold hold, String key) {
-        long[] marks = {CODE, hold.search == null ? 0 : 1, hold.ticket.serial()};
+        long[] marks = {TableRow.CANCELLED_LEASE, hold.search == null ? 0 : 1, hold.ticket.serial()};
         table.put(new TableRow(hold.ticket.job(), key, hold.endNanos, marks, List.of()), 0);
     }
 

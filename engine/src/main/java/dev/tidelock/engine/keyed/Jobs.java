@@ -615,7 +615,7 @@ final class Jobs implements Cancellable {
     }
 
     private Stream<TableRow> rowsOfJobs() {
-        return table.store.rows().stream().filter(row -> !CancelledLeases.isOne(row));
+        return table.store.rows().stream().filter(row -> !row.isCancelledLease());
     }
 
     private Job restore(TableRow row) {

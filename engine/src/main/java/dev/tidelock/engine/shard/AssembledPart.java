@@ -9,6 +9,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.buffer.Pools;
+import dev.tidelock.engine.deploy.ClosedPorts;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.end.CellEnd;
 import dev.tidelock.engine.end.LiveEnd;
@@ -242,6 +243,9 @@ final class AssembledPart {
     void endGenerations() {
         if (!live.isOpen()) {
             ports.values().forEach(PortEnd::endGenerations);
+            if (live.context.host.level() >= ClosedPorts.LEVEL) {
+                ClosedPorts.endGenerations(store, () -> live.context.journal.newStepId(false), live::write);
+            }
         }
     }
 

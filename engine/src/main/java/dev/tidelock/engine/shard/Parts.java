@@ -13,6 +13,7 @@ import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.FirstItem;
 import dev.tidelock.engine.HistoryReader;
+import dev.tidelock.engine.KeptClient;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.Opening;
@@ -27,6 +28,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.UnbuildablePartException;
 import dev.tidelock.engine.deploy.Arrivals;
+import dev.tidelock.engine.deploy.ClosedPorts;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.deploy.Verdicts;
@@ -522,6 +524,27 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             long deployment, String port, Operation operation, String client, Opening opening, Caller caller) {
         AssembledPart part = parts.get(deployment);
         return new ClosedSession(context, part == null ? null : part.store, port, operation, client, opening, caller);
+    }
+
+    @Override
+    public void closedClients(long deployment, Predicate<String> wanted, int most, Consumer<List<KeptClient>> saved) {
+        AssembledPart part = parts.get(deployment);
+        List<KeptClient> found = part == null ? List.of() : ClosedPorts.clients(part.store, wanted, most);
+        context.afterCommit(() -> saved.accept(found));
+    }
+
+    @Override
+    public void releaseClosed(
+            long deployment, String port, Operation operation, String client, long seq, Runnable saved) {
+        change(deployment, saved, part -> {
+            End.Kind kind = operation == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE;
+            ClosedPorts.release(part.store, kind, port, client, seq, part.live::write);
+            if (part.ended) {
+                // It is weighed and sealed afresh.
+                letGo(part);
+                add(part.store);
+            }
+        });
     }
 
     @Override

@@ -44,7 +44,7 @@ public sealed interface Effect {
     record Locate(int origin, int moves, int shard, int other) implements Effect {}
 
     /**
-     * Keeps the stock of a port that this deployment no longer has.
+     * Keeps the stock of a port that this deployment no longer has. From level 4 on, it may replace the one that is kept.
      *
      * @param chunks those that the packed effects list
      */

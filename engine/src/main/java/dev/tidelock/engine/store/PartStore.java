@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
@@ -84,6 +85,16 @@ public final class PartStore {
         if (!keyedBuffers.isEmpty()) {
             addKeyed(keyedBuffers.values());
         }
+    }
+
+    /** A part in no shard, whose only end is that port again. */
+    public static PartStore reopen(Effect.Orphan orphan) {
+        var end = new End(orphan.kind(), orphan.name(), End.NO_NODE, false, null);
+        var fragment = new Fragment(0, 0, 0, List.of(), List.of(), List.of(end), List.of());
+        var part = new PartStore(
+                new Effect.Install(new Part("", 0, 0, List.of(fragment), List.of(), List.of()), ByteString.EMPTY));
+        RecordReader.readInto(0, orphan.state(), part::applyUnlogged);
+        return part;
     }
 
     private void addKeyed(Collection<Buffer> buffers) {
@@ -378,7 +389,11 @@ public final class PartStore {
             case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
             case Effect.AppendChunk append ->
                 ends.get(append.end()).items().add(append.chunk(), append.skip(), append.count());
-            case Effect.Orphan orphan -> orphans.add(orphan);
+            case Effect.Orphan orphan -> {
+                orphans.removeIf(
+                        kept -> kept.kind() == orphan.kind() && kept.name().equals(orphan.name()));
+                orphans.add(orphan);
+            }
             case Effect.Locate locate -> locations.put(locate.origin(), locate);
             case Effect.Time time -> timeNanos = time.nanos();
             case Effect.TimeOfDay time -> epochMillis = time.epochMillis();

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * then lie in the buffer's private queue, and the row has only their indexes and sizes.
  */
 public final class TableRow {
+    /** As the first mark of a row of a {@code jobs}: it stands for a lease, whose job was cancelled, and has no items. */
+    public static final long CANCELLED_LEASE = -1;
+
     public final long id;
     public final String key;
     public final long timeNanos;
@@ -39,6 +42,11 @@ public final class TableRow {
 
     public long mark(int place) {
         return numbers[place];
+    }
+
+    /** Only for a row of a {@code jobs}. */
+    public boolean isCancelledLease() {
+        return mark(0) == CANCELLED_LEASE;
     }
 
     public long[] marks() {

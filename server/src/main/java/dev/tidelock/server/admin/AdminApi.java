@@ -7,6 +7,7 @@ import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Collect;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
@@ -103,6 +104,12 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry(
                         "dead-add", onConnector(Dead.Addition.class, Dead.Addition::connector, ClusterAdmin::addDead)),
                 Map.entry("dead-drop", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::dropDead)),
+                Map.entry(
+                        "collect",
+                        onConnector(
+                                Collect.class,
+                                request -> String.valueOf(request.port()).split("/", 2)[0],
+                                ClusterAdmin::collect)),
                 Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
                 Map.entry("inspect", showingItems(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),

@@ -29,9 +29,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What each new part fetches from which old shard, so that buffers and cells get their {@link Heirs} and ports their clients. It decides nothing. */
@@ -53,6 +55,7 @@ public final class Consignments {
     private final Table<Integer, Integer, Long> diskBytes = TreeBasedTable.create();
     private final SetMultimap<Integer, String> carried = HashMultimap.create();
     private final List<Found> closed = new ArrayList<>();
+    private final Map<String, Long> otherForebears = new HashMap<>();
 
     /** The heirs must {@linkplain Heirs#describe describe} the stocks of the old parts. */
     public Consignments(Heirs heirs, List<Found> stocks, Definition after) {
@@ -85,8 +88,22 @@ public final class Consignments {
     /** In the order in which they must arrive. */
     public List<Consignment> to(int shard) {
         return moves.getOrDefault(shard, Collections.emptySortedMap()).entrySet().stream()
-                .map(leg -> new Consignment(leg.getKey().source(), leg.getValue()))
+                .flatMap(leg -> leg.getValue().stream()
+                        .collect(Collectors.partitioningBy(move -> forebearOf(move) != null))
+                        .values()
+                        .stream()
+                        .filter(some -> !some.isEmpty())
+                        .map(some -> new Consignment(leg.getKey().source(), some, forebearOf(some.getFirst()))))
                 .toList();
+    }
+
+    /** Has those take ports come from another deployment than the rest. It needs level 4. */
+    public void fetchFrom(long forebear, Set<String> takePorts) {
+        takePorts.forEach(port -> otherForebears.put(port, forebear));
+    }
+
+    private @Nullable Long forebearOf(Move move) {
+        return move.kind() == End.Kind.TAKE ? otherForebears.get(move.name()) : null;
     }
 
     /** How many new parts get anything. */

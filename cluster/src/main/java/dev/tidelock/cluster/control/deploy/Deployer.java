@@ -133,7 +133,9 @@ public final class Deployer {
             }
         }
         writer.update(edit -> {
-            ForgottenNames.admit(edit, name, request.reuse());
+            if (running == null) {
+                ForgottenNames.admitFamily(edit, name, request.reuse());
+            }
             Layout layout = place(edit, recipe).layout();
             Deployment before = edit.base().deployments().get(name);
             edit.put(
@@ -169,7 +171,7 @@ public final class Deployer {
                 request.name(),
                 request.connector(),
                 request.placement(),
-                request.settings(),
+                request.fullSettings(),
                 digest,
                 remoteSites,
                 intent,

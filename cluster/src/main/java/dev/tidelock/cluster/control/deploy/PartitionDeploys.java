@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -16,6 +17,8 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Undeploying;
 import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
+import dev.tidelock.cluster.control.deploy.Recipe.Placed;
+import dev.tidelock.cluster.control.rollout.JointStart;
 import dev.tidelock.cluster.control.rollout.JointStop;
 import dev.tidelock.cluster.control.rollout.Refusals;
 import dev.tidelock.cluster.control.rollout.Rollouts;
@@ -26,8 +29,10 @@ import dev.tidelock.compiler.Separability;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Partitioning;
 import dev.tidelock.model.Settings;
+import dev.tidelock.net.Levels;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,27 +69,48 @@ public final class PartitionDeploys {
         this.partitions = partitions;
     }
 
-    public Deploy.Reply deploy(Deploy request, String digest, Attempt attempt) {
-        return answer(request, digest, attempt).orElseThrow();
+    public Deploy.Reply deploy(CheckedDeploy checked, Attempt attempt) {
+        return answer(checked, attempt).orElseThrow();
     }
 
     /** Answers a deploy that would change nothing: the same again, or a change that is not confirmed. Empty for any other. */
-    public Optional<Deploy.Reply> compare(Deploy request, String digest) {
-        return answer(request, digest, Attempt.QUESTION);
+    public Optional<Deploy.Reply> compare(CheckedDeploy checked) {
+        return answer(checked, Attempt.QUESTION);
     }
 
-    private Optional<Deploy.Reply> answer(Deploy request, String digest, Attempt attempt) {
-        String whole = PartitionNames.wholeOf(request.name());
+    private Optional<Deploy.Reply> answer(CheckedDeploy asked, Attempt attempt) {
+        String name = asked.request().name();
+        String whole = PartitionNames.wholeOf(name);
         // A question takes no turn with the calls that act, so this lock keeps it from seeing one of them half done.
         return deployer.whenSettled(whole, () -> {
-            if (request.partitions() == null && whole.equals(request.name()) && !partitions.concerns(whole)) {
-                return attempt.isQuestion()
-                        ? deployer.compareSettled(request, digest)
-                        : Optional.of(deployer.deploySettled(request, digest, attempt));
+            boolean plain = asked.request().partitions() == null && whole.equals(name) && !partitions.concerns(whole);
+            if (!plain) {
+                deployer.whenSettled(partitions.known(name), () -> true);
             }
-            deployer.whenSettled(partitions.known(request.name()), () -> true);
-            return new Call(request, digest, attempt).answer();
+            CheckedDeploy checked = withRunningSettings(asked);
+            if (!plain) {
+                return new Call(checked.request(), checked.digest(), attempt).answer();
+            }
+            return attempt.isQuestion()
+                    ? deployer.compareSettled(checked.request(), checked.digest())
+                    : Optional.of(deployer.deploySettled(checked.request(), checked.digest(), attempt));
         });
+    }
+
+    /** Those of the name itself, or else of the first of its family that runs. */
+    private CheckedDeploy withRunningSettings(CheckedDeploy asked) {
+        String name = asked.request().name();
+        Catalog catalog = writer.committed();
+        Optional<Layout> running = Optional.ofNullable(catalog.deployed(name))
+                .or(() -> catalog.deployments().family(PartitionNames.wholeOf(name)).stream()
+                        .filter(row -> !row.isStopped())
+                        .findFirst())
+                .map(Deployment::layout);
+        // A wide definition is costly to read, and the same digest means that it has no other settings.
+        return asked.over(running.filter(layout -> !layout.digest().equals(asked.digest()))
+                .map(layout -> writer.definition(layout.id()))
+                .map(definition -> definition.plan().settings())
+                .orElse(Settings.DEFAULT));
     }
 
     /** One try, on rows that are settled. */
@@ -230,29 +256,43 @@ public final class PartitionDeploys {
         }
 
         /**
-         * What readers have left at an undeployed name is theirs again at its next deploy, unless that is divided otherwise. The rows of
-         * earlier divisions were judged as they went, and no reader can say done there.
+         * What readers have left at an undeployed name is theirs again at its next deploy, unless that is divided otherwise. Before level
+         * 4 nobody can say done in the rows of earlier divisions, so those are not judged again.
          */
         private void requireNothingStranded() {
-            if (whole.equals(request.name())) {
-                long epoch = Partitioning.epochOf(latest());
-                boolean alike = wanted == null ? latest() == null : epoch != 0 && wanted.epoch() == epoch;
-                List<Deployment> rows = family.stream()
-                        .filter(row -> !alike && row.isStopped() && !row.keepsNothing())
-                        .filter(row -> row.layout().epoch() == epoch)
-                        .toList();
-                partitions.calls().all(rows, row -> {
-                    Redivision.require(row, rollouts.glance(row.name(), row.layout()));
-                    return true;
-                });
-            }
+            long epoch = Partitioning.epochOf(latest());
+            boolean anyEpoch = writer.committed().level() >= Levels.FOURTH;
+            List<Deployment> rows = family.stream()
+                    .filter(row -> redivides() && row.isStopped() && !row.keepsNothing())
+                    .filter(row -> anyEpoch || row.layout().epoch() == epoch)
+                    .toList();
+            partitions.calls().all(rows, row -> {
+                Redivision.require(row, rollouts.glance(row.name(), row.layout()));
+                return true;
+            });
+        }
+
+        /** Whether the name was last divided otherwise, or never. */
+        private boolean redivides() {
+            return wanted == null ? latest() != null : wanted.epoch() == 0;
+        }
+
+        /** Refuses the call, before it has changed anything, if the install of any of those would be refused. */
+        private JointStart rehearse(Recipe recipe, List<String> names) {
+            JointStart start = rollouts.jointStart(names);
+            var unsaved = new Edit(writer.committed());
+            admit(unsaved, names);
+            start.require(
+                    whole, Maps.transformValues(place(unsaved, recipe, names, start, wanted), Placed::definition));
+            return start;
         }
 
         private void add(List<String> missing) {
             Recipe recipe = recipe();
             deployer.whenSettled(missing, () -> {
+                JointStart start = rehearse(recipe, missing);
                 writer.update(edit -> {
-                    install(edit, recipe, missing, Map.of());
+                    install(edit, recipe, missing, start, Map.of());
                     attempt.noteWork(edit, List.of());
                 });
                 rollouts.finishAll(missing);
@@ -272,6 +312,7 @@ public final class PartitionDeploys {
             requireNothingStranded();
             Recipe recipe = recipe();
 
+            JointStart start = rehearse(recipe, targets);
             var plan = new JointStop.Plan() {
                 @Override
                 public void require(Deployment row, List<Found> stocks) {
@@ -281,7 +322,7 @@ public final class PartitionDeploys {
                 @Override
                 public void decide(Edit edit, List<Deployment> closed) {
                     Map<String, Deployment> byName = Maps.uniqueIndex(closed, Deployment::name);
-                    install(edit, recipe, targets, byName);
+                    install(edit, recipe, targets, start, byName);
                     closed.stream().filter(row -> !targets.contains(row.name())).forEach(edit::put);
                     attempt.noteWork(edit, difference);
                 }
@@ -314,7 +355,7 @@ public final class PartitionDeploys {
                         new Definition(
                                 request.connector(),
                                 request.placement(),
-                                old.plan().with(request.settings()))));
+                                old.plan().with(request.fullSettings()))));
             }
             lines.add(
                     "~ every client must resume, and all tokens start afresh. It is refused while any partition holds an item");
@@ -326,21 +367,43 @@ public final class PartitionDeploys {
                     request.forPartition(targets.getFirst(), wanted), digest, Intent.Flagged.NONE, List.of());
         }
 
-        /** @param closed by name, the rows of those that have just been stopped to make way */
-        private void install(Edit edit, Recipe usual, List<String> names, Map<String, Deployment> closed) {
+        /** A partition that is added to others answers only for its own name. */
+        private void admit(Edit edit, List<String> names) {
+            if (running.isEmpty() || redivides()) {
+                ForgottenNames.admitFamily(edit, whole, request.reuse());
+            } else {
+                names.forEach(name -> ForgottenNames.admit(edit, name, request.reuse()));
+            }
+        }
+
+        private Map<String, Placed> place(
+                Edit edit, Recipe usual, List<String> names, JointStart start, @Nullable Partitioning partitioning) {
             PrimitiveIterator.OfLong ids = edit.layoutIds(names.size());
-            boolean isNew = !closed.isEmpty() || (wanted == null ? latest() != null : wanted.epoch() == 0);
+            Settings settings = usual.settings().with(partitioning);
+            Slots slots = usual.forPartition(names.getFirst(), settings).slots(edit, roster);
+            Map<String, Placed> all = new LinkedHashMap<>();
+            for (String name : names) {
+                Placed placed = slots.preferring(
+                        start.legacyOf(name).heavyShards(),
+                        () -> usual.forPartition(name, settings).place(edit, ids.nextLong(), slots, null));
+                slots.avoid(placed.layout());
+                all.put(name, placed);
+            }
+            return all;
+        }
+
+        /** @param closed by name, the rows of those that have just been stopped to make way */
+        private void install(
+                Edit edit, Recipe usual, List<String> names, JointStart start, Map<String, Deployment> closed) {
+            boolean isNew = !closed.isEmpty() || redivides();
             Partitioning partitioning = wanted != null && isNew
                     ? wanted.inEpoch(edit.version(), family.stream().anyMatch(row -> !row.keepsNothing()))
                     : wanted;
-            Settings settings = usual.settings().with(partitioning);
-            Slots slots = usual.forPartition(names.getFirst(), settings).slots(edit, roster);
-            for (String name : names) {
-                ForgottenNames.admit(edit, name, request.reuse());
-                Layout layout = usual.forPartition(name, settings)
-                        .place(edit, ids.nextLong(), slots, null)
-                        .layout();
-                slots.avoid(layout);
+            admit(edit, names);
+            for (Map.Entry<String, Placed> placed :
+                    place(edit, usual, names, start, partitioning).entrySet()) {
+                String name = placed.getKey();
+                Layout layout = placed.getValue().layout();
                 Deployment before = closed.get(name);
                 if (before != null) {
                     edit.put(before.in(new Undeploying.Yielding(before.layout(), layout)));

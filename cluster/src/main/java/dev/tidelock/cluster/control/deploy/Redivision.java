@@ -26,11 +26,8 @@ final class Redivision {
             throw Refusals.of(
                     name + " has undelivered items that readers have taken ahead",
                     losses.unacknowledged(name),
-                    row.isStopped()
-                            ? "deploy it with the partitions that it had until those readers have finished, or drop the items with `undeploy "
-                                    + name + " --forget --force`"
-                            : "let those readers finish, or get the items with `collect " + whole
-                                    + "/PORT --client NAME`");
+                    (row.isStopped() ? "" : "let those readers finish, or ") + "get the items with `collect " + whole
+                            + "/PORT --client NAME`");
         }
     }
 }

@@ -19,12 +19,14 @@ import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,15 @@ public final class Slots {
     /** Has these shards chosen wherever the rules allow them. */
     void prefer(Collection<Integer> shards) {
         offered.replaceAll(slot -> shards.contains(slot.id()) ? slot.withLoad(-1) : slot);
+    }
+
+    /** As {@link #prefer}, for one placement only. */
+    <T> T preferring(Collection<Integer> shards, Supplier<T> placement) {
+        List<ShardSlot> before = List.copyOf(offered);
+        prefer(shards);
+        T placed = placement.get();
+        Collections.copy(offered, before);
+        return placed;
     }
 
     /** Keeps a partition off the machines of that one, as far as machines last. */

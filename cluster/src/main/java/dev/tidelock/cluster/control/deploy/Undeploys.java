@@ -53,8 +53,8 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
                 Removal.requireDone(name, rollouts.glance(name, known.layout()));
             }
             long dropped = request.force() ? tellDropped(name, callId) : 0;
-            if (request.forget() && !keepsNothing(name)) {
-                forget(name);
+            if (request.forget()) {
+                forget(List.of(name));
             }
             return new Undeploy.Reply(name, dropped);
         });
@@ -70,10 +70,8 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
         if (request.force()) {
             // One that cannot be stopped should refuse the call before any other has been.
             calls.all(running, row -> rollouts.glance(row.name(), row.layout()));
-            calls.all(running, row -> {
-                stop(new Undeploy(row.name(), true, request.forget()));
-                return true;
-            });
+            writer.update(edit -> running.forEach(row -> edit.put(row.in(new Forcing.Halting(row.layout(), false)))));
+            rollouts.finishAll(running.stream().map(Deployment::name).toList());
         } else {
             if (request.forget()) {
                 calls.all(
@@ -89,12 +87,9 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
         }
         // The counts are told only once all have stopped, so that a call which fails halfway hides none.
         List<Long> dropped = calls.all(names, name -> request.force() ? tellDropped(name, callId) : 0L);
-        calls.all(names, name -> {
-            if (request.forget() && !keepsNothing(name)) {
-                forget(name);
-            }
-            return true;
-        });
+        if (request.forget()) {
+            forget(names);
+        }
         return new Undeploy.Reply(
                 request.name(), dropped.stream().mapToLong(Long::longValue).sum());
     }
@@ -131,15 +126,20 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
         LOG.info("Undeployed {}, dropping {} items", name, stopped(name).dropped());
     }
 
-    private void forget(String name) {
-        State.Stopped stopped = stopped(name);
-        var forgetting = new Undeploying.Forgetting(stopped.layout(), stopped.dropped(), stopped.toldTo());
-        writer.update(edit -> {
+    private void forget(List<String> names) {
+        List<String> keeping =
+                names.stream().filter(name -> !keepsNothing(name)).toList();
+        if (keeping.isEmpty()) {
+            return;
+        }
+        writer.update(edit -> keeping.forEach(name -> {
+            State.Stopped stopped = stopped(name);
             ForgottenNames.add(edit, name);
-            edit.put(new Deployment(name, forgetting));
-        });
-        rollouts.finish(name);
-        LOG.info("Forgot {}", name);
+            edit.put(new Deployment(
+                    name, new Undeploying.Forgetting(stopped.layout(), stopped.dropped(), stopped.toldTo())));
+        }));
+        rollouts.finishAll(keeping);
+        keeping.forEach(name -> LOG.info("Forgot {}", name));
     }
 
     /** The count is news to the first call that is answered after the loss, and to its repeats. Others dropped nothing. */

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.control.rollout;
 
+import com.google.common.collect.Table;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.carry.Consignments;
 import dev.tidelock.cluster.control.term.CatalogWriter;
@@ -18,18 +20,27 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
         calls.all(layout.shards(), shard -> room.space(shard, layout.id()));
     }
 
-    /** Sets the memory aside that the new parts need. */
-    void reserve(Consignments consignments, Layout source) {
-        List<String> fullDisks = DiskRoom.shortages(writer.committed(), calls, consignments.diskBytes());
+    static void requireDisks(String name, Catalog catalog, Calls calls, Table<Integer, Integer, Long> bytes) {
+        List<String> fullDisks = DiskRoom.shortages(catalog, calls, bytes);
         if (!fullDisks.isEmpty()) {
             throw Refusals.of(
                     "the change to " + name + " would fill a disk", fullDisks, "make room, or take some items first");
         }
+    }
+
+    /** Sets the memory aside that the new parts need. They replace those of the first source. */
+    void reserve(Consignments consignments, List<Layout> sources) {
+        Layout source = sources.getFirst();
+        requireDisks(name, writer.committed(), calls, consignments.diskBytes());
         Map<Integer, Space> spaces = new HashMap<>();
         IntFunction<Space> space = shard -> spaces.computeIfAbsent(shard, _ -> room.space(shard, source.id()));
         requireHandover(consignments, space);
-        Map<Integer, Long> needs =
-                consignments.needs(shard -> space.apply(shard).usedBytes());
+        Map<Integer, Long> needs = consignments.needs(shard -> space.apply(shard)
+                        .usedBytes()
+                + sources.stream()
+                        .skip(1)
+                        .mapToLong(other -> room.space(shard, other.id()).usedBytes())
+                        .sum());
         List<String> shortages = room.reserve(name, source.id(), needs);
         if (!shortages.isEmpty()) {
             throw Refusals.of(

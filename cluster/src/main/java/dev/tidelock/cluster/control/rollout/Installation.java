@@ -8,20 +8,29 @@ import dev.tidelock.cluster.catalog.Deploying.Installing;
 import dev.tidelock.cluster.catalog.Deploying.Starting;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Fetching.Fetch;
-import dev.tidelock.cluster.catalog.Heirs;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Refusal;
 import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.cluster.catalog.Undeploying;
 import dev.tidelock.cluster.control.carry.Consignments;
 import dev.tidelock.cluster.control.carry.Found;
-import dev.tidelock.cluster.control.carry.Inheritance;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.order.Orders;
+import dev.tidelock.cluster.shard.query.HistoryQueries;
+import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.engine.Portion;
+import dev.tidelock.model.Recording;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Does one state of a {@linkplain Deploying deploy}, and returns the next row. */
 record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkFetch chunks) {
+    private static final Duration TWIN_POLL = Duration.ofMillis(10);
+
     Deployment next(Deploying state) {
         return switch (state) {
             case Installing installing ->
@@ -34,21 +43,14 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
     private State install(Installing state) {
         Layout layout = state.layout();
         Layout earlier = state.earlier();
-        Layout source = Objects.requireNonNullElse(earlier, layout);
-        List<Found> ports = earlier == null
-                ? List.of()
-                : orders.count(earlier).stream()
-                        .filter(found -> found.stock().kind().port())
-                        .toList();
+        var legacy = new Legacy(earlier, awaitTwin(state), orders::count);
+        List<Layout> sources = legacy.sources.isEmpty() ? List.of(layout) : legacy.sources;
+        boolean redivided = state.repartitioned() || legacy.isFromTwin();
         Definition definition = row.definition(layout);
-        var consignments = new Consignments(Heirs.NONE, ports, definition);
+        Consignments consignments = legacy.consignTo(definition);
         try {
-            List<String> losses =
-                    ports.isEmpty() ? List.of() : new Inheritance(ports, source, null, definition).losses();
-            if (!losses.isEmpty()) {
-                throw Refusals.unsafe(row.name(), losses);
-            }
-            capacity.reserve(consignments, source);
+            legacy.requireFit(row.name(), definition, row.level());
+            reserve(consignments, sources, redivided);
             definition.plan().parts().forEach(TrialInstall::requireInstallable);
         } catch (ClusterException e) {
             if (e.kind() != ClusterException.Kind.REFUSED) {
@@ -56,11 +58,46 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
             }
             return new Abandoning(layout, earlier, Refusal.of(e));
         }
-        orders.install(layout, definition, Portion.ALL, source, consignments);
-        if (state.repartitioned() && !ports.isEmpty()) {
+        keepSteps(legacy, definition.plan().settings().history());
+        orders.install(layout, definition, Portion.ALL, sources.getFirst(), consignments);
+        if (redivided && !legacy.stocks.isEmpty()) {
             orders.give(layout, Orders.END_GENERATIONS);
         }
         return new Starting(layout.withClosedPorts(consignments.closedPorts()), earlier, Fetch.BEGUN);
+    }
+
+    /** The layout of the {@linkplain Legacy twin} that ran last, once that has withdrawn its saved requests. */
+    private @Nullable Layout awaitTwin(Deploying state) {
+        for (Deadline deadline = Deadline.after(PartOrders.PATIENCE); !deadline.passed(); Waiting.sleep(TWIN_POLL)) {
+            Deployment twin = Legacy.twinOf(row.catalog(), row.name(), state.earlier());
+            if (twin == null || !(twin.state() instanceof Undeploying)) {
+                return twin != null && twin.isStopped() ? twin.layout() : null;
+            }
+        }
+        throw Waiting.unavailable("the connector that it replaces has yet to stop");
+    }
+
+    /** A new division was given room before it began. If that has gone since, the other partitions cannot go back, so this one waits. */
+    private void reserve(Consignments consignments, List<Layout> sources, boolean redivided) {
+        try {
+            capacity.reserve(consignments, sources);
+        } catch (ClusterException e) {
+            throw redivided && e.kind() == ClusterException.Kind.REFUSED
+                    ? Waiting.unavailable(String.valueOf(e.getMessage()))
+                    : e;
+        }
+    }
+
+    /** A part that has ended drops its steps at their time, and its heir keeps them no longer. So it gets the new time first. */
+    private void keepSteps(Legacy legacy, @Nullable Recording recording) {
+        for (Found found : legacy.stocks) {
+            if (recording != null && found.stock().isHistory()) {
+                var part = new Queries.PartOf(
+                        found.shard(), legacy.sources.getFirst().id());
+                var _ = orders.call(
+                        found.shard(), HistoryQueries.KEEP, new HistoryQueries.Keep(part, recording.keepMs()));
+            }
+        }
     }
 
     /** The catalog has lost the definition, so only the shards know how far it got. */
@@ -72,10 +109,15 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
 
     private Deployment start(Starting state) {
         Layout earlier = state.earlier();
-        if (earlier == null) {
+        List<Integer> sources = Stream.concat(Stream.ofNullable(earlier), Stream.ofNullable(awaitTwin(state)))
+                .flatMap(source -> source.shards().stream())
+                .toList();
+        if (sources.isEmpty()) {
             orders.give(state.layout(), Orders.THAW);
         } else {
-            chunks.await(state, earlier.shards(), state.layout().shards());
+            chunks.await(state, sources, state.layout().shards());
+        }
+        if (earlier != null) {
             orders.give(earlier, Orders.REMOVE);
         }
         return chunks.after(state);

@@ -68,7 +68,7 @@ record Replacement(
         }
         Refusals.requireUncontested(row.name(), inheritance, row.level());
         Heirs heirs = inheritance.heirs();
-        capacity.reserve(new Consignments(heirs, stocks, after), old);
+        capacity.reserve(new Consignments(heirs, stocks, after), List.of(old));
         return row.endedBy(
                 new Filling(old, change.next().withLineage(inheritance.lineage()), heirs), orders.countSteps(old));
     }

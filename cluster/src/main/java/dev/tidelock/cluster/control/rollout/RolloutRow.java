@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -60,6 +61,10 @@ final class RolloutRow {
 
     boolean isSuperseded() {
         return latestKnown().stamp != known.stamp;
+    }
+
+    Catalog catalog() {
+        return writer.committed();
     }
 
     int level() {

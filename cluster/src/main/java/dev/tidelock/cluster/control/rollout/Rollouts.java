@@ -111,6 +111,11 @@ public final class Rollouts {
         calls.all(names, this::finish);
     }
 
+    /** Asks the shards what those names would inherit. */
+    public JointStart jointStart(List<String> names) {
+        return new JointStart(writer, calls, this, names);
+    }
+
     public JointStop jointStop() {
         return new JointStop(writer, calls, leaders, this);
     }

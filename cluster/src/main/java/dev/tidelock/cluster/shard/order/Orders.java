@@ -37,8 +37,13 @@ public final class Orders {
      */
     public record Target(int shard, String connector, long deployment, long stamp) {}
 
-    /** What one old shard sends to one new part at a stretch. */
-    public record Consignment(int source, List<Move> moves) {}
+    /**
+     * What one old shard sends to one new part at a stretch.
+     *
+     * @param forebear null for that of the {@link Install}
+     */
+    public record Consignment(
+            int source, List<Move> moves, @Nullable Long forebear) {}
 
     /**
      * Has a new part fetch a portion of its contents from the shards of the deployment {@code forebear}. It fires nothing before {@link #THAW}.

@@ -9,6 +9,7 @@ import dev.tidelock.net.environment.Chance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One attempt to install one part, at the leader of its shard. It fetches what the part inherits from the old shards and passes it on piece by
@@ -54,7 +55,7 @@ final class PartInstaller {
                 }
                 var fetch = new Exports.Fetch(
                         source,
-                        order.forebear(),
+                        Objects.requireNonNullElse(consignment.forebear(), order.forebear()),
                         ticket,
                         number,
                         number == 0 ? consignment.moves() : List.of(),

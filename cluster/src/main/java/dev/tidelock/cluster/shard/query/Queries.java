@@ -230,6 +230,7 @@ public final class Queries {
     public void serve(Calls calls) {
         LogReports.serve(calls, copies);
         new HistoryQueries(copies, this).serve(calls);
+        new ClosedPortQueries(this).serve(calls);
         calls.serve(ENDS, this::ends);
         calls.serve(
                 STREAMS,

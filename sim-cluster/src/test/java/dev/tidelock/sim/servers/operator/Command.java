@@ -2,6 +2,7 @@ package dev.tidelock.sim.servers.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Collect;
 import dev.tidelock.cluster.api.CopyCount;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
@@ -157,7 +158,10 @@ enum Command implements Kind {
                 desk.ask("trend " + name, admin -> admin.trend(new Trend(name)));
             }
             case 2 -> desk.ask("why " + port, admin -> admin.why(new Why(port)));
-            case 3 -> desk.ask("inspect " + name, admin -> admin.inspect(new Inspect(name, 0, false)));
+            case 3 -> {
+                desk.ask("inspect " + name, admin -> admin.inspect(new Inspect(name, 0, false)));
+                desk.ask("collect " + port, admin -> admin.collect(new Collect(port, "nobody", null, true)));
+            }
             default ->
                 desk.ask("trace " + name, admin -> {
                     Runnable end = admin.trace(new Trace(name), _ -> {});

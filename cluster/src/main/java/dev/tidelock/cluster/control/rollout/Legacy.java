@@ -1,0 +1,116 @@
+package dev.tidelock.cluster.control.rollout;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Heirs;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.cluster.control.carry.Consignments;
+import dev.tidelock.cluster.control.carry.Found;
+import dev.tidelock.cluster.control.carry.Inheritance;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.keys.PartitionNames;
+import dev.tidelock.model.End;
+import dev.tidelock.net.Levels;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a name that is deployed afresh inherits: the ports' stocks and the history of its own earlier layout.
+ *
+ * <p>A port without partitions counts as its partition 0, so {@code NAME} and {@code NAME@0} are <i>twins</i>. If the twin ran last, the take
+ * ports come from that, and their readers' numbers go on. The twin keeps them too, for repeats.
+ */
+public final class Legacy {
+    final List<Found> stocks;
+
+    /** Those that have any of the stocks, its own first. */
+    final List<Layout> sources;
+
+    private final Set<String> portsOfTwin;
+
+    /** @param twin see {@link #twinOf} */
+    Legacy(@Nullable Layout earlier, @Nullable Layout twin, Function<Layout, List<Found>> count) {
+        List<Found> readers =
+                ports(twin, count).filter(found -> isTakePort(found.stock())).toList();
+        portsOfTwin = readers.stream().map(found -> found.stock().name()).collect(Collectors.toSet());
+        List<Found> own = ports(earlier, count)
+                .filter(found -> !isTakePort(found.stock())
+                        || !portsOfTwin.contains(found.stock().name()))
+                .toList();
+        stocks = Stream.concat(own.stream(), readers.stream()).toList();
+        sources = Stream.concat(
+                        Stream.ofNullable(own.isEmpty() ? null : earlier),
+                        Stream.ofNullable(readers.isEmpty() ? null : twin))
+                .toList();
+    }
+
+    /** The row of the name's twin, if that has run since the name's earlier layout. */
+    public static @Nullable Deployment twinOf(Catalog catalog, String name, @Nullable Layout earlier) {
+        int index = PartitionNames.indexOf(name);
+        Deployment twin = index > 0
+                ? null
+                : catalog.deployments().get(index == 0 ? PartitionNames.wholeOf(name) : PartitionNames.of(name, 0));
+        boolean ranLast = twin != null
+                && (earlier == null
+                        || earlier.parts().isEmpty()
+                        || twin.layout().id() > earlier.id());
+        return ranLast ? twin : null;
+    }
+
+    private static Stream<Found> ports(@Nullable Layout layout, Function<Layout, List<Found>> count) {
+        return Stream.ofNullable(layout)
+                .flatMap(source -> count.apply(source).stream())
+                .filter(found -> found.stock().kind().port());
+    }
+
+    private static boolean isTakePort(Stock stock) {
+        return stock.kind() == End.Kind.TAKE && !stock.isHistory();
+    }
+
+    boolean isFromTwin() {
+        return !portsOfTwin.isEmpty();
+    }
+
+    /** Where it lies on disk. A partition that stays there has nothing to copy. */
+    public List<Integer> heavyShards() {
+        return stocks.stream()
+                .filter(found -> found.stock().diskBytes() > 0)
+                .map(Found::shard)
+                .toList();
+    }
+
+    /** Throws if the connector cannot have it, however much room there is. */
+    void requireFit(String name, Definition definition, int level) {
+        if (sources.size() > 1 && level < Levels.FOURTH) {
+            throw Refusals.of(
+                    "the numbers of the readers of " + name + " could not go on",
+                    portsOfTwin.stream().sorted().map(port -> "port " + port).toList(),
+                    "bring all servers to this release, and run `tidelock upgrade --finish`");
+        }
+        List<String> losses = stocks.isEmpty()
+                ? List.of()
+                : new Inheritance(
+                                stocks,
+                                State.Stopped.after(sources.getFirst(), 0).layout(),
+                                null,
+                                definition)
+                        .losses();
+        if (!losses.isEmpty()) {
+            throw Refusals.unsafe(name, losses);
+        }
+    }
+
+    Consignments consignTo(Definition definition) {
+        var consignments = new Consignments(Heirs.NONE, stocks, definition);
+        if (sources.size() > 1) {
+            consignments.fetchFrom(sources.getLast().id(), portsOfTwin);
+        }
+        return consignments;
+    }
+}
