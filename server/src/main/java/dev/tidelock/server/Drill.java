@@ -5,6 +5,7 @@ import dev.tidelock.client.Callback;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;
+import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
@@ -140,11 +141,13 @@ final class Drill {
 
     private void practise(MockUp mockUp, BooleanSupplier mustStop, ClusterOptions options) {
         for (String port : OUTPUTS) {
-            connect(options).reader(NAME + "/" + port).subscribe(new Callback() {
+            PortReader reader = connect(options).reader(NAME + "/" + port);
+            reader.subscribe(new Callback() {
                 @Override
                 public void onOutcome(Outcome outcome) {
                     if (outcome instanceof Outcome.Completed) {
                         taken.incrementAndGet();
+                        reader.acknowledge(outcome);
                     }
                 }
 
