@@ -23,6 +23,9 @@ All developers, testers and reviewers that these pages mention are models.
 - [The prices of functions](prices-of-functions.md): how every CEL function is held to its charge, and numbers to one order.
 - [Numbers that a double would round](long-numbers.md): how expressions keep every digit.
 - [Partitions in the cluster](partitions.md): one stored definition, a joint stop, and where a route is checked.
+- [What has become of an attempt](attempts-on-their-way.md): buffers, ports and dead letters tell a `jobs`, in place of its guess.
+- [Times of day under wrong clocks](times-of-day.md): servers compare clocks, and times go back only from far ahead.
+- [What channels need of placement](placement-needs.md): one list, and who yields when it meets the rules.
 - [Where unpinned nodes go](placement.md): cutting the fewest wires.
 
 ## Steps across shards

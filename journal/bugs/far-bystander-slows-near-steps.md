@@ -1,6 +1,6 @@
 # In a ring, a step waited for a site that it did not touch
 
-**Since then:** `aStepAlongTwoWiresWaitsForNoOther` passes, since rings are [meshes](../meshes.md). The detour in a ring that cannot be one is a [known issue](../../docs/known-issues.md#requests-that-wait-too-long-or-are-passed).
+**Since then:** `aStepAlongTwoWiresWaitsForNoOther` passes, since rings are [meshes](../meshes.md). The detour in a ring that cannot be one is a [known issue](../../README.md#known-issues).
 
 **Found by** an independent model tester who tried to break [the fix for bystanding sites](bystanding-site-blocks-steps.md) (`faults/progress/far_bystander_slows_near_steps.py`).
 

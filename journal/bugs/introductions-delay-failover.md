@@ -1,6 +1,6 @@
 # Introductions pushed a failover past 2 s
 
-**Since then:** A younger request still goes first if the election leaves no round trip, which is a [known issue](../../docs/known-issues.md#requests-that-wait-too-long-or-are-passed).
+**Since then:** A younger request still goes first if the election leaves no round trip, which is a [known issue](../../README.md#known-issues).
 
 **Found by** an independent model tester of the fixes for order (`faults/progress/introductions_delay_failover.py`). [Introductions](new-leader-passes-older-writers.md) caused it, and no release has it.
 

@@ -1,6 +1,6 @@
 # The last call passes an older writer
 
-**Since then:** [Loans](../loans.md) have replaced these rules, and both cases of the script pass. A far writer whose vote is late can still be passed, which is a [known issue](../../docs/known-issues.md#requests-that-wait-too-long-or-are-passed).
+**Since then:** [Loans](../loans.md) have replaced these rules, and both cases of the script pass. A far writer whose vote is late can still be passed, which is a [known issue](../../README.md#known-issues).
 
 **Found by** an independent model tester who tried to break [the last call](short-timeouts-across-a-cut.md), which caused it (`faults/progress/last_call_passes_older_writer.py`).
 
