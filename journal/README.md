@@ -87,6 +87,7 @@ All developers, testers and reviewers that these pages mention are models.
 
 ## Changes, moves and upgrades
 
+- [One answer to "what would be lost?"](lasting-state.md): each kind of state says it, for every operation.
 - [Where held items go is decided once](logged-heirs.md): a logged record in place of a verdict that each leader worked out again.
 - [A type and a class for each operation](typed-operations.md): in place of 17 stages.
 - [Which buffer gets the items in a change](redeploy-matching.md): by structure, since names shift.
@@ -122,6 +123,7 @@ All developers, testers and reviewers that these pages mention are models.
 
 ## Clients
 
+- [Standing takes](standing-takes.md): how a reader waits at every partition of a `lossy`.
 - [The doors to a port: gRPC and HTTP](client-api.md): one meaning for both protocols.
 - [The Python and TypeScript clients](client-libraries.md): three languages that behave alike.
 - [Routing and gathering](routing.md): the hash, a reader that strands nothing, and how `bench` shares a hot port.

@@ -11,3 +11,5 @@ Models that read and tested 0.6.0 listed these. The manual warned of most.
 | `forget` reported success for a misspelt name. | The libraries give false, and the command exits with 2. | `test_a_seek_reaches_each_partition` | One more field in `Opened` |
 | Java's `forget` stopped at the first partition that was down. | It erases at all at once. | `test_forgetting_goes_on_past_a_partition_that_is_down` | |
 | In Python and TypeScript, puts that timed out before their partition opened kept their room. | They give it back. | `test_puts_that_were_never_sent_give_their_room_back` | |
+
+**Area:** clients
