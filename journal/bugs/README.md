@@ -16,6 +16,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Several hoarders stopped a connector that needed little](hoarders-stop-small-connector.md) | open | isolation |
 | [A `join` with very many groups slept on a smaller heap](many-keys-put-join-to-sleep.md) | open | isolation |
 | [A wide deploy stalls its shard](wide-deploy-stalls-shard.md) | open | isolation |
+| [A shard stopped after a restore into the same cluster](shard-stops-after-restore.md) | open | no_silent_loss |
 | [A `jobs` that was never empty refused every edit behind it](busy-jobs-refuse-every-edit.md) | open | operations |
 | [A mend left letters with no way back](everyday-edit-strands-letters.md) | open | operations |
 | [A new writer before a fork and its join was refused](new-writer-is-refused.md) | open | operations |
@@ -25,13 +26,13 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A far writer starves behind a rival's doomed rounds](doomed-rounds-starve-far-writer.md) | open | progress |
 | [With 6,000 clients on four cores, puts wait tens of seconds after a kill](failover-many-clients.md) | open | progress |
 | [Items that grew stopped their connector at twice its limit](growing-items-stop-at-ceiling.md) | open | progress |
-| [A shard that was started without an absent copy does not take it back](half-started-shard-lacks-a-copy.md) | open | progress |
 | [A change of leader let younger requests pass](handover-passes-older-writer.md) | open | progress |
 | [A healthy server is called slow (fixed in part)](healthy-server-is-called-slow.md) | open | progress |
 | [A server that clients cannot reach gets its leads back](hidden-server-leads-again.md) | open | progress |
+| [Requests that lapse wait for seconds, and end as `unknown`](lapsing-requests-wait-for-verdicts.md) | open | progress |
+| [A large item made steps within one site wait for another](large-item-needs-cut-site.md) | open | progress |
 | [Two intact copies refuse each other when the partner and the witness are both down](lost-witness-shuts-out-third.md) | open | progress |
 | [After a planned stop, only one of the other two copies is enough](planned-stop-then-other-fails.md) | open | progress |
-| [A shard that was put back amid moves names no command](put-back-shard-names-no-command.md) | open | progress |
 | [A crashed copy with no witness waited for the third](restart-while-site-is-cut.md) | open | progress |
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
@@ -49,6 +50,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A deploy that a forced undeploy overtook said that there was no such connector](overtaken-deploy-is-denied.md) | fixed | all_or_nothing |
 | [A move that had happened was answered 409](refused-move-has-moved.md) | fixed | all_or_nothing |
 | [A refused move could leave its connector kept on a server](refused-move-keeps-connector.md) | fixed | all_or_nothing |
+| [A refused seek had moved the other partitions](refused-seek-moves-partitions.md) | fixed | all_or_nothing |
 | [A refused `undeploy --forget` had undeployed](refused-undeploy-has-undeployed.md) | fixed | all_or_nothing |
 | [A repeat at a new leader denied what its call had done](repeat-denies-its-change.md) | fixed | all_or_nothing |
 | [A run passed the end of its chunk](run-passes-its-chunk.md) | fixed | all_or_nothing |
@@ -70,6 +72,8 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A closing writer ends the sessions that share its name](closing-writer-ends-sharing-successor.md) | fixed | clients |
 | [Collected bytes become json](collected-bytes-become-json.md) | fixed | clients |
 | [A dead worker's saved takes used up a job's tries](dead-workers-saved-takes-use-up-tries.md) | fixed | clients |
+| [A partition that is down stops a worker at all others](down-partition-stops-worker.md) | fixed | clients |
+| [One failed filter stops TypeScript's ledger at every start](failed-filter-stops-ledger-for-good.md) | fixed | clients |
 | [A `take` threw where a subscriber's filter had failed](failed-filter-throws-in-partitions.md) | fixed | clients |
 | [A throwaway writer that a rejection had ended kept its name](failed-throwaway-keeps-name.md) | fixed | clients |
 | [An opening that had timed out went on while its fallback ran](fallback-delays-calling-off.md) | fixed | clients |
@@ -90,6 +94,9 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Names that had settled nothing stayed at their port](idle-names-fill-port.md) | fixed | clients |
 | [An idle reader's dead ways added up](idle-reader-counts-dead-ways.md) | fixed | clients |
 | [An opening that was given up ended the session of its retry](interrupted-open-ends-retry.md) | fixed | clients |
+| [An untimed Java call fails if its partition was down when the caller opened](java-call-fails-at-down-partition.md) | fixed | clients |
+| [A job circles for ever](job-circles-for-ever.md) | fixed | clients |
+| [A job fails that no worker saw](job-fails-that-no-worker-saw.md) | fixed | clients |
 | [A handler that joined a batch of its session's futures made their handlers run at once](joined-batch-overlaps.md) | fixed | clients |
 | [A Java handler that joins a batch while it holds a lock hangs](joined-batch-under-lock.md) | fixed | clients |
 | [A thread that joined a Java future ran its handler, beside the next one](joining-thread-runs-handler.md) | fixed | clients |
@@ -100,8 +107,10 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The example ledger alters an opaque item](ledger-alters-opaque-item.md) | fixed | clients |
 | [A long key ended a Java worker](long-key-ends-java-worker.md) | fixed | clients |
 | [`minimalCompletionStage` ended a Java session's search for waits](minimal-stage-ends-search.md) | fixed | clients |
+| [A result at the wrong partition completes, and is ignored](misrouted-result-is-ignored.md) | fixed | clients |
 | [A new take got an earlier session's refusal](new-take-gets-old-refusal.md) | fixed | clients |
 | [A numbered command hangs at the limit](numbered-command-hangs-at-limit.md) | fixed | clients |
+| [An open writer keeps its old route after a change](open-writer-keeps-old-route.md) | fixed | clients |
 | [200 pipelined HTTP requests were cut off unanswered](pipelined-http-cut-off.md) | fixed | clients |
 | [A job that killed its worker failed seven sound ones](poison-job-fails-its-neighbours.md) | fixed | clients |
 | [TypeScript puts passed a value that was too large](puts-pass-oversized-value.md) | fixed | clients |
@@ -110,6 +119,8 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A Python program hung after its event loop had ended](python-hangs-after-its-loop.md) | fixed | clients |
 | [A Python program with a reader needed 10 s to get a relay](python-reader-delays-relay.md) | fixed | clients |
 | [A Python worker dies with the main thread](python-worker-dies-with-main-thread.md) | fixed | clients |
+| [A Python worker holds a job for good](python-worker-holds-job-for-good.md) | fixed | clients |
+| [After a `recover` that lost steps, an open reader waits for ever](reader-hangs-after-recover.md) | fixed | clients |
 | [`take` stopped when kept refusals filled its window](refusals-fill-takes-window.md) | fixed | clients |
 | [Refusals stop a reopened reader](refusals-stop-reopened-reader.md) | fixed | clients |
 | [A rejected batch stays unknown](rejected-batch-stays-unknown.md) | fixed | clients |
@@ -118,15 +129,25 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A writer that opened with 65,536 kept outcomes hung](restarted-writer-never-says-done.md) | fixed | clients |
 | [A retry that waited in a mailbox or a log was given again in each lease](retry-doubles-in-mailbox.md) | fixed | clients |
 | [A retry stalled behind an unread copy, or counted while it waited](retry-is-lost-on-its-way.md) | fixed | clients |
+| [Readers of one name at different partitions end each other](sessions-of-other-partitions-end-each-other.md) | fixed | clients |
 | [A silent worker uses up tries](silent-worker-uses-up-tries.md) | fixed | clients |
+| [A slow reader misses the items that it had taken ahead](slow-reader-misses-items-taken-ahead.md) | fixed | clients |
 | [A large put began again for ever on connections that stall](stalls-restart-large-put.md) | fixed | clients |
+| [Replies miss their callers, if requests can reach a mailbox too](stamped-reply-misses-caller-again.md) | fixed | clients |
 | [A stopped writer skips records](stopped-writer-skips-records.md) | fixed | clients |
+| [A job that is stuck in a bag or a join stalls another](stuck-item-stalls-other-job.md) | fixed | clients |
 | [A subscription never hears its session end](subscription-never-hears-end.md) | fixed | clients |
+| [`take` calls a partition empty that is down](take-calls-down-partition-empty.md) | fixed | clients |
+| [`take` exits with 0, and strands the items of a partition that stalled](take-strands-items-of-stalled-partition.md) | fixed | clients |
 | [After `Unknown`, takes came out of order and survived `cancel`](takes-after-unknown-out-of-order.md) | fixed | clients |
 | [Java sessions that shared their throwaway options were one client](throwaway-options-share-name.md) | fixed | clients |
 | [A callback that threw an Error heard items again](throwing-callback-repeats-items.md) | fixed | clients |
 | [A timed import loses lines](timed-import-loses-lines.md) | fixed | clients |
+| [One call that times out ends a Python or TypeScript caller, 65,536 calls later](timed-out-call-stops-caller.md) | fixed | clients |
+| [With a token function, a busy handler loses its lease at a failover](token-function-costs-busy-lease.md) | fixed | clients |
+| [A partition that is undeployed stops a Java worker](undeployed-partition-stops-java-worker.md) | fixed | clients |
 | [A waiting call outlived its connector](undeployed-port-is-sought-for-ever.md) | fixed | clients |
+| [Unsafe defaults of the libraries](unsafe-defaults-of-libraries.md) | fixed | clients |
 | [A change that brought a `lossy` or a priority passed over waiting requests](change-erases-waiting-take.md) | fixed | delayed_or_refused |
 | [A request that came during a change did not count](change-forgets-arriving-take.md) | fixed | delayed_or_refused |
 | [A put fired after its client had closed a long pipeline](closed-pipeline-put-fires.md) | fixed | delayed_or_refused |
@@ -144,9 +165,11 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A handover did not name every stream](handover-misses-late-stream.md) | fixed | delayed_or_refused |
 | [A handover had requests refused beside their partners](handover-refuses-beside-partners.md) | fixed | delayed_or_refused |
 | [Low puts passed high ones if the writer was back before its old connection closed](late-close-passes-priority.md) | fixed | delayed_or_refused |
+| [A low put passes a high one that can flow, at a pool or a `join`](long-search-passes-priority.md) | fixed | delayed_or_refused |
 | [A cut `lossy` lost items past a take that waited in its leader's inbox](lossy-passes-take-in-backlog.md) | fixed | delayed_or_refused |
 | [A `lossy` passed a stream that a handover had not warned](lossy-passes-unwarned-stream.md) | fixed | delayed_or_refused |
 | [A low item passed a saved high one from the same port](low-passes-high-on-shared-port.md) | fixed | delayed_or_refused |
+| [A partitioned `lossy` drops items while a reader waits](partitioned-lossy-drops-beside-reader.md) | fixed | delayed_or_refused |
 | [A peek renewed a dead client's lease](peek-renews-dead-lease.md) | fixed | delayed_or_refused |
 | [A proxy's reset lost a live reader's item](proxy-reset-loses-item.md) | fixed | delayed_or_refused |
 | [A low put passed high ones that were being repeated](proxy-reset-passes-priority.md) | fixed | delayed_or_refused |
@@ -164,6 +187,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Upkeep ended the second that a library has after a proxy's reset](upkeep-ends-redial-wait.md) | fixed | delayed_or_refused |
 | [A put that has a step is refused after its coordinator fails over](verdict-covers-put-of-lost-commit.md) | fixed | delayed_or_refused |
 | [`work` refused takes beside free jobs](work-refused-beside-waiting-jobs.md) | fixed | delayed_or_refused |
+| [After an abandoned restore, old puts fire again with no `--reuse`](abandoned-restore-erases-outcomes.md) | fixed | exactly_once |
 | [The advised take ignores refusals](advised-take-ignores-refusals.md) | fixed | exactly_once |
 | [After a stall, a request's age was wrong in two ways](age-after-a-stall.md) | fixed | exactly_once |
 | [The bridge to PostgreSQL mishandles rows](bridge-mishandles-rows.md) | fixed | exactly_once |
@@ -176,6 +200,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A far server never got an outcome for a resumed name](far-forwarder-never-learns-generation.md) | fixed | exactly_once |
 | [Fewer partitions strand the items that a reader has taken ahead](fewer-partitions-strand-items-taken-ahead.md) | fixed | exactly_once |
 | [A forced undeploy erased kept takes](force-erases-kept-takes.md) | fixed | exactly_once |
+| [A forgotten name needed no `--reuse` if it gained or lost partitions](forgotten-name-returns-in-partitions.md) | fixed | exactly_once |
 | [Giving up a stuck deploy forgot outcomes](given-up-deploy-forgets-outcomes.md) | fixed | exactly_once |
 | [A held put fired again once its tombstone had gone](held-put-outlives-tombstone.md) | fixed | exactly_once |
 | [An interrupt inside a blocking Python call lost an item, or crippled the session](interrupt-inside-python-call.md) | fixed | exactly_once |
@@ -183,6 +208,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A put fired again after `forget`](late-copy-after-forget.md) | fixed | exactly_once |
 | [A late `resume` ended a later take](late-resume-ends-session.md) | fixed | exactly_once |
 | [A missing locale made two names one](locale-garbles-client-names.md) | fixed | exactly_once |
+| [The manual's readers skip new items after a restore](manuals-reader-loses-after-restore.md) | fixed | exactly_once |
 | [Two more fresh requests get 503](more-false-503s.md) | fixed | exactly_once |
 | [A name that only began like a worker's expired](name-like-a-workers-expires.md) | fixed | exactly_once |
 | [A put through a near site fired after its `resume`](near-put-fires-after-resume.md) | fixed | exactly_once |
@@ -202,8 +228,10 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A replaced session came back after a failover](replaced-session-lives-on.md) | fixed | exactly_once |
 | [A replaced session came back once its tombstone had gone](replaced-session-outlives-tombstone.md) | fixed | exactly_once |
 | [A fresh request got 503 as its connector moved](request-in-move-is-superseded.md) | fixed | exactly_once |
+| [The bridge skips items after its database is restored](restored-inbox-skips-items.md) | fixed | exactly_once |
 | [`resume` answered 410, or listed nothing](resume-races-with-done.md) | fixed | exactly_once |
 | [A retired name outlives its partitioning](retired-name-outlives-repartition.md) | fixed | exactly_once |
+| [A replay doubled lines, if its port was missing from the dividing deploy](returning-port-lets-replay-skip.md) | fixed | exactly_once |
 | [Requests of a resumed or erased name failed at a failover](reused-name-fails-at-failover.md) | fixed | exactly_once |
 | [A stopped `take` wrote its lines again](stopped-take-repeats-lines.md) | fixed | exactly_once |
 | [A `take` with a timeout wrote lines again after a short outage](timed-take-repeats-lines.md) | fixed | exactly_once |
@@ -218,6 +246,11 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A bad item stayed in a cell, and good ones became dead letters](bad-item-in-cell-evicts-good-ones.md) | fixed | faithful |
 | [A bad item stayed in a cell for good](bad-item-wedges-cell.md) | fixed | faithful |
 | [Bad puts condemned a finished job](bad-puts-condemn-finished-job.md) | fixed | faithful |
+| [A bag passes over its oldest item while a far take is in doubt](bag-passes-item-behind-far-take.md) | fixed | faithful |
+| [A bag passes over its oldest item, on a split buffer's stale credit](bag-passes-item-on-stale-credit.md) | fixed | faithful |
+| [In `examples/release`, a truck that is added again serves two jobs](booked-truck-is-added-again.md) | fixed | faithful |
+| [A mailbox sends a burst to `unclaimed` while its takes wait](burst-passes-waiting-caller.md) | fixed | faithful |
+| [In a mesh, a cancel misses an acknowledged job](cancel-misses-job-in-mesh.md) | fixed | faithful |
 | [Cel extensions misjudge items](cel-extensions-misjudge-items.md) | fixed | faithful |
 | [A cell's past was remembered for too long, or not at all](cells-remember-too-much-and-too-little.md) | fixed | faithful |
 | [A change doubled a window's credits](change-doubles-window-credits.md) | fixed | faithful |
@@ -241,8 +274,10 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A change delivered an item that no form of the connector would deliver](expression-behind-second-buffer.md) | fixed | faithful |
 | [A failing key blamed a good item](failing-key-blames-good-item.md) | fixed | faithful |
 | [Filters misjudged a computed -0.0 or NaN](filter-misjudges-zero-and-nan.md) | fixed | faithful |
+| [A seek to a future time discarded items unseen](future-seek-skips-unseen.md) | fixed | faithful |
 | [Another key's job passed jobs that had been held back](held-back-jobs-are-passed.md) | fixed | faithful |
 | [A put is refused while a fallen round still holds it](held-put-is-judged-as-any-item.md) | fixed | faithful |
+| [A change or purge of a `jobs` forgot its confirming ports](idle-change-forgets-confirming-port.md) | fixed | faithful |
 | [Items were taken for running totals, and a channel's cells for one](items-pass-for-totals.md) | fixed | faithful |
 | [Join pairs one party with itself](join-pairs-one-party-with-itself.md) | fixed | faithful |
 | [A join's groups left out of order after a failover](join-reorders-after-failover.md) | fixed | faithful |
@@ -253,8 +288,10 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A new port got old items inside a running total](list-total-reaches-new-port.md) | fixed | faithful |
 | [Long numbers were compared after rounding](long-numbers-compare-rounded.md) | fixed | faithful |
 | [A `join` paired items whose long numbers differed](long-numbers-share-key.md) | fixed | faithful |
+| [After a long search, a bag gives a younger item though an older one can flow](long-search-passes-older-request.md) | fixed | faithful |
 | [A step missed an earlier take and served a later one](lossy-misses-earlier-take.md) | fixed | faithful |
 | [A subscriber that left a row of fifos erased the past of held items](lost-subscriber-erases-marks.md) | fixed | faithful |
+| [More partitions reordered a key's items](more-partitions-reorder-key.md) | fixed | faithful |
 | [Other checks still moved across a held item](moved-check-skips-holder.md) | fixed | faithful |
 | [Moved delay is skipped](moved-delay-is-skipped.md) | fixed | faithful |
 | [An expression for another reader moved across a held item](moved-expression-skips-holder.md) | fixed | faithful |
@@ -265,12 +302,14 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A new port got items that a removed one had had](new-reader-doubles-delivered-items.md) | fixed | faithful |
 | [A new subscriber's join mispaired all items](new-subscriber-skews-join.md) | fixed | faithful |
 | [New initial items before both inputs of a join mispaired held items](new-tokens-mispair-held-items.md) | fixed | faithful |
+| [A cancelled job's handler overlaps its key's next job](next-job-overlaps-cancelled-one.md) | fixed | faithful |
 | [An old ticket finished another job](old-ticket-finishes-other-job.md) | fixed | faithful |
 | [One step opened more groups than a `join` had places](one-step-overfills-join.md) | fixed | faithful |
 | [An open group got a later item's partner](open-group-skews-join.md) | fixed | faithful |
 | [One bad put made a good first item a dead letter](other-field-drops-first-item.md) | fixed | faithful |
 | [Bad puts cost good results, because of a field that nothing read](other-job-type-condemns-results.md) | fixed | faithful |
 | [Later items passed held ones before a `jobs` or a throttle](overtaking-before-jobs.md) | fixed | faithful |
+| [`deploy --partitions` accepts connectors whose writers never meet, or whose limit multiplies](partitioned-partners-never-meet.md) | fixed | faithful |
 | [A step that a priority forbade condemned an item](passed-over-put-condemns-item.md) | fixed | faithful |
 | [An edited filter between a fork and its join mispaired items](raised-threshold-skews-join.md) | fixed | faithful |
 | [A rule that only read a cell's next content overwrote it](read-cell-is-overwritten.md) | fixed | faithful |
@@ -278,6 +317,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A `remove` missed its resource's partition](remove-misses-its-partition.md) | fixed | faithful |
 | [Later items passed held ones after a change](repartition-reorders-key.md) | fixed | faithful |
 | [A repeated approval released a container's next visit](repeated-approval-releases-next-visit.md) | fixed | faithful |
+| [A replay dropped items that its subscriber had never handled](replay-drops-unhandled-items.md) | fixed | faithful |
 | [A new time and another edit ended a wait early](retimed-delay-frees-item-early.md) | fixed | faithful |
 | [Retried letter is converted twice](retried-letter-is-converted-twice.md) | fixed | faithful |
 | [A retried letter came to lie between a new fork and its join](retried-letter-skews-join.md) | fixed | faithful |
@@ -285,6 +325,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [In a rule, adding a duration to a time joined two strings](rule-arithmetic-joins-times.md) | fixed | faithful |
 | [A long decimal in Treo was rounded](rule-literal-is-rounded.md) | fixed | faithful |
 | [A fork on an older branch went unnoticed](second-fork-skews-join.md) | fixed | faithful |
+| [A seek to a time skipped an item that was put after it](seek-to-time-skips-item.md) | fixed | faithful |
 | [A `;` pulled the next channel into a loop](semicolon-extends-loop.md) | fixed | faithful |
 | [Three faults in the predicates of sets](set-predicates.md) | fixed | faithful |
 | [An edit of keys parted held items from their partners](shared-edit-parts-partners.md) | fixed | faithful |
@@ -303,6 +344,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Undeploy drops retried letters](undeploy-drops-retried-letters.md) | fixed | faithful |
 | [A first item that no reader could parse has good puts refused](unparsed-first-item-wedges-cell.md) | fixed | faithful |
 | [A fork for other items hid a new one](wider-fork-skews-join.md) | fixed | faithful |
+| [A bag filled the disk's reserve](bag-fills-disk-reserve.md) | fixed | isolation |
 | [Puts that waited at many ports shut out others](blocked-ports-shut-out-neighbour.md) | fixed | isolation |
 | [Held-back writers stopped every reader of large items](blocked-writers-starve-readers.md) | fixed | isolation |
 | [A flood of requests that end at once stalled a neighbour](cancel-flood-stalls-neighbour.md) | fixed | isolation |
@@ -322,6 +364,9 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A writer stalled beside another connector's waiting puts](gap-stays-open-beside-hoard.md) | fixed | isolation |
 | [A loop that multiplied its items ignored `--max-bytes`](growing-loop-ignores-max-bytes.md) | fixed | isolation |
 | [Groups and jobs grew until the servers died](growing-rows-kill-servers.md) | fixed | isolation |
+| [Sixteen `history` calls at once killed a server](histories-at-once-kill-server.md) | fixed | isolation |
+| [One `history` call killed servers](history-of-partitions-kills-server.md) | fixed | isolation |
+| [A copy that is still fetching never frees chunks that were taken](hollow-copy-keeps-old-backlog.md) | fixed | isolation |
 | [One put to many HTTP readers killed their server](http-readers-out-of-memory.md) | fixed | isolation |
 | [Stalled uploads made a server refuse other puts](http-stalled-uploads.md) | fixed | isolation |
 | [Idle connections stopped a shard](idle-connections-stop-shard.md) | fixed | isolation |
@@ -338,6 +383,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Long JSON keys stayed on the heap](long-keys-fill-heap.md) | fixed | isolation |
 | [A long search held up another connector through the shelf](long-search-keeps-shelf.md) | fixed | isolation |
 | [A move broke the engine of a fragment that filters](move-breaks-filtering-engine.md) | fixed | isolation |
+| [A move broke the target's shard without end](move-breaks-target-shard.md) | fixed | isolation |
 | [Moves at once overfilled a shard](moves-at-once-overfill-shard.md) | fixed | isolation |
 | [One connector's bug stopped its whole shard](one-bug-stops-shard.md) | fixed | isolation |
 | [One put to 700 branches killed the servers](one-put-kills-servers.md) | fixed | isolation |
@@ -354,6 +400,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Small changes overfilled a shard](small-changes-overfill-shard.md) | fixed | isolation |
 | [A stalled log froze a server that still passed its health checks](stalled-log-stops-shard.md) | fixed | isolation |
 | [One put to 720 transformers killed the servers](stored-item-fans-kill-servers.md) | fixed | isolation |
+| [One item was stored once for each subscriber](subscribers-copies-fill-disk.md) | fixed | isolation |
 | [Sum behind cut stops shard](sum-behind-cut-stops-shard.md) | fixed | isolation |
 | [Millions of tiny items did not fit a smaller heap](tiny-items-crash-smaller-heap.md) | fixed | isolation |
 | [The type check of a short expression killed a server](type-check-kills-server.md) | fixed | isolation |
@@ -366,6 +413,8 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A server that had been away vouched for two backups](absent-server-vouches-for-backups.md) | fixed | no_silent_loss |
 | [An adopted shard hid a later loss](adopted-shard-hides-later-loss.md) | fixed | no_silent_loss |
 | [A backup saved a catalog that was rolled back](backup-saves-stopped-catalog.md) | fixed | no_silent_loss |
+| [A change dropped the subscribers of a log that had had no item](change-drops-subscribers-of-idle-log.md) | fixed | no_silent_loss |
+| [`inspect` and `collect` denied the items that a new division had stranded](division-hides-stranded-items.md) | fixed | no_silent_loss |
 | [An emptied lone seed founded a second cluster](emptied-seed-founds-again.md) | fixed | no_silent_loss |
 | [A failover cut a repeat short](failover-cuts-repeat-short.md) | fixed | no_silent_loss |
 | [A folder from another cluster overwrote a shard](foreign-copy-replaces-shard.md) | fixed | no_silent_loss |
@@ -377,12 +426,16 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A shard waited after an earlier catalog, and then the later one, were put back](later-catalog-leaves-shard-waiting.md) | fixed | no_silent_loss |
 | [A later catalog that was put back never reached a running server](later-catalog-misses-server.md) | fixed | no_silent_loss |
 | [A rolled-back shard served while its witness had no leader](leaderless-witness.md) | fixed | no_silent_loss |
+| [The manual's reader skipped items once its queue got partitions](ledger-skips-items-after-first-division.md) | fixed | no_silent_loss |
+| [A log that a timer feeds was dropped](log-of-a-timer-is-dropped.md) | fixed | no_silent_loss |
 | [A `lossy` passed a client that returned slowly from a change](lossy-passes-slow-returner.md) | fixed | no_silent_loss |
 | [A queue that `recover` had mended never got its items](mended-half-never-gets-items.md) | fixed | no_silent_loss |
 | [A lone server without its newest log file was healthy](missing-log-file-unnoticed.md) | fixed | no_silent_loss |
 | [A shard that was put back while it moved waited without advice](moving-shard-waits-for-former-member.md) | fixed | no_silent_loss |
+| [A new division dropped the history at its old time](new-division-drops-history-early.md) | fixed | no_silent_loss |
 | [Two old folders overwrote the one newer copy](old-copies-beat-newer-one.md) | fixed | no_silent_loss |
 | [One old disk overwrote two good copies](old-disk-of-lone-copy.md) | fixed | no_silent_loss |
+| [A passing read error deletes the only good copy](read-error-deletes-last-good-copy.md) | fixed | no_silent_loss |
 | [`recover` wrote a stale view over two intact catalogs](recover-rolls-catalog-back.md) | fixed | no_silent_loss |
 | [After `recover`, connectors stayed frozen while `status` was healthy](recover-undoes-catalog-record.md) | fixed | no_silent_loss |
 | [A change lost its clients' state when the catalog was recovered](recovered-change-loses-clients.md) | fixed | no_silent_loss |
@@ -395,12 +448,13 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Putting back the catalog's folder lost items on intact shards](restored-catalog-loses-items.md) | fixed | no_silent_loss |
 | [A restored server ran a part that had left](restored-server-runs-part-that-left.md) | fixed | no_silent_loss |
 | [A restored shard revived a connector that had left it](restored-shard-revives-connector.md) | fixed | no_silent_loss |
+| [A rolled-back catalog is reported, but goes on](rolled-back-catalog-goes-on.md) | fixed | no_silent_loss |
 | [A split buffer acknowledges puts after its reading half is gone altogether](running-writer-feeds-lost-half.md) | fixed | no_silent_loss |
 | [A split buffer went on acknowledging puts after its reading half was put back](running-writer-feeds-restored-buffer.md) | fixed | no_silent_loss |
-| [A shard stopped after a restore into the same cluster](shard-stops-after-restore.md) | fixed | no_silent_loss |
 | [Nothing worked on a shard whose servers were all gone, and `recover` hid what it gave up](shard-without-servers-cannot-be-recovered.md) | fixed | no_silent_loss |
 | [A copy that had shown a fork was spared](spared-copy-had-shown-a-fork.md) | fixed | no_silent_loss |
 | [A stream's error withdrew a saved take](stream-error-withdraws-saved-take.md) | fixed | no_silent_loss |
+| [A plain `undeploy` restarted a log's offsets](undeploy-restarts-log-offsets.md) | fixed | no_silent_loss |
 | [`restore` and `recover` lost an undeployed connector's outcomes unsaid](undeployed-outcomes-vanish-unsaid.md) | fixed | no_silent_loss |
 | [Mistyped admin fields were acted on](admin-fields-are-coerced.md) | fixed | operations |
 | [A request's age left out its way to the leader](age-leaves-out-the-way.md) | fixed | operations |
@@ -409,6 +463,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A change undid `move --to` while that server was down](change-forgets-moved-connector.md) | fixed | operations |
 | [A change was refused for dead letters that it could have kept](change-refused-for-dead-letters.md) | fixed | operations |
 | [`check` proved a connector free of deadlock in which nothing could fire](check-says-none-of-dead-connector.md) | fixed | operations |
+| [`collect` failed for a writer that had put before a division](collect-fails-after-division.md) | fixed | operations |
 | [The console called a join's groups items](console-calls-groups-items.md) | fixed | operations |
 | [The console showed false things](console-shows-false-things.md) | fixed | operations |
 | [The console's total included dead letters](console-total-has-dead-letters.md) | fixed | operations |
@@ -416,6 +471,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A drained server that was cut off said that it was ready](cut-off-server-says-ready.md) | fixed | operations |
 | [A deposed leader of the catalog answered 404](deposed-catalog-denies-port.md) | fixed | operations |
 | [After a move, `describe` named the old server](describe-names-old-server.md) | fixed | operations |
+| [After a restore, `describe` gives another connector's definition](describe-shows-other-connector-after-restore.md) | fixed | operations |
 | [`drain` never ended while another machine was away](drain-never-ends.md) | fixed | operations |
 | [A restore drill consumed production's items](drill-reaches-production.md) | fixed | operations |
 | [Figures that misled](figures-that-misled.md) | fixed | operations |
@@ -431,6 +487,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A history lacks a put that a filter has stopped](history-lacks-a-stopped-put.md) | fixed | operations |
 | [A history is wrong about parts that have gone](history-of-former-parts.md) | fixed | operations |
 | [A history has a client's puts out of order](history-out-of-order.md) | fixed | operations |
+| [Steps outstayed their time after a rest and a failover](history-stays-too-long.md) | fixed | operations |
 | [An expression's error lost its cause once it had recurred often](hot-error-loses-its-cause.md) | fixed | operations |
 | [A hung disk froze `/readyz` at 200](hung-disk-freezes-readyz.md) | fixed | operations |
 | [`inspect --key` missed jobs in a long backlog](inspect-misses-deep-key.md) | fixed | operations |
@@ -438,16 +495,20 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A step that was too large waited, and `why` gave a wrong reason](large-step-waits-unexplained.md) | fixed | operations |
 | [One `undeploy --force` acted twice](late-undeploy-drops-items.md) | fixed | operations |
 | [Deploying again did not bring a lost definition back](lost-definition-stays-lost.md) | fixed | operations |
+| [An edit of a pool's `fits` was refused in a loop](new-fits-is-refused-in-a-loop.md) | fixed | operations |
 | [Commands told the operator what was not so](operator-is-told-untruths.md) | fixed | operations |
 | [An overtaken admin call waited 55 s for its answer](overtaken-admin-call-hangs.md) | fixed | operations |
 | [`recover` brought back a step whose id another had got](recover-revives-step-id.md) | fixed | operations |
 | [Four ways in which a cluster stayed stuck around a `recover`](recovered-cluster-is-stuck.md) | fixed | operations |
 | [A recovered shard still counted as unavailable](recovered-gatherer-stays-unavailable.md) | fixed | operations |
+| [A redeploy without the flags ended the history and the limit on bytes](redeploy-drops-settings.md) | fixed | operations |
+| [A division that was refused for a full disk left partitions undeployed](refused-division-stops-partitions.md) | fixed | operations |
 | [A repeated `recover` named and mended nothing](repeated-recover-names-nothing.md) | fixed | operations |
 | [A replayed `demote` gave a false reason](replayed-demotion-gives-false-reason.md) | fixed | operations |
 | [A restore forgot forgotten names](restore-forgets-forgotten-names.md) | fixed | operations |
 | [A restored shard left its neighbours stuck, while `status` was healthy](restored-half-stalls-buffer.md) | fixed | operations |
 | [`dead retry` denied what it had done](retried-letters-are-denied.md) | fixed | operations |
+| [A space in `--history-key` hid steps](spaced-history-key-finds-nothing.md) | fixed | operations |
 | [Step ids came again](step-ids-repeat.md) | fixed | operations |
 | [A lost cluster's server stopped the cluster that had its backup](stranger-stops-restored-catalog.md) | fixed | operations |
 | [`undeploy` called a log's items undelivered, though every subscriber had them](taken-log-is-called-undelivered.md) | fixed | operations |
@@ -482,12 +543,14 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A site that a step did not touch held it up](bystanding-site-blocks-steps.md) | fixed | progress |
 | [A cancel waited for good, though its buffer had room](cancel-waits-for-good.md) | fixed | progress |
 | [A change waited for a dead server, with its connector stopped](change-waits-for-dead-server.md) | fixed | progress |
+| [A changing pool starves a region that has a `lossy` or a priority](changing-pool-starves-put.md) | fixed | progress |
 | [A low input starves while puts come and go at a remote port](churn-at-filter-starves-low.md) | fixed | progress |
 | [New connections lay unread for seconds](connections-lie-unread.md) | fixed | progress |
 | [A crash while a copy was being remade stopped the shard](crash-during-replacement.md) | fixed | progress |
 | [Over 1,024 writers at a full `join` kept its partner out](crowded-join-starves-partner.md) | fixed | progress |
 | [A take in a crowded, cut region got no verdict](crowded-take-gets-no-verdict.md) | fixed | progress |
 | [A bad item blocked a full connector](dead-letters-block-full-connector.md) | fixed | progress |
+| [A server that dies during `copies 3` is never replaced](death-in-conversion-is-never-replaced.md) | fixed | progress |
 | [A distant site never got its shard back](distant-site-never-leads.md) | fixed | progress |
 | [A step in doubt held up all the clients of its port](doubt-blocks-other-clients.md) | fixed | progress |
 | [A drill went on while its server took over two shards](drill-slows-takeover.md) | fixed | progress |
@@ -508,7 +571,9 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Finished jobs counted towards --max-bytes](finished-jobs-fill-max-bytes.md) | fixed | progress |
 | [A buffer's first item stays on disk while a take waits for it](first-item-stays-on-disk.md) | fixed | progress |
 | [A forwarded put lost its place](forwarded-put-loses-place.md) | fixed | progress |
+| [A replacement or `copies 5` picks a disk with no room](full-joiner-blocks-replacement.md) | fixed | progress |
 | [Held puts kept out the one that they waited for](gap-shuts-out-missing-put.md) | fixed | progress |
+| [A shard that was started without an absent copy does not take it back](half-started-shard-lacks-a-copy.md) | fixed | progress |
 | [A handover waited for a client that had closed](handover-awaits-closed-client.md) | fixed | progress |
 | [Two intact sites refused each other](healed-site-is-shunned.md) | fixed | progress |
 | [A history that reaches its limit breaks a fold](history-limit-breaks-a-fold.md) | fixed | progress |
@@ -517,7 +582,6 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Introductions pushed a failover past 2 s](introductions-delay-failover.md) | fixed | progress |
 | [A waiting join stalled two queues](kept-buffer-stalls-its-reader.md) | fixed | progress |
 | [A pause stopped a cut-off site's queue, or slowed its next failover](lapsed-bearings-stop-cut-site.md) | fixed | progress |
-| [A large item made steps within one site wait for another](large-item-needs-cut-site.md) | fixed | progress |
 | [A large put got no patience](large-put-gets-no-patience.md) | fixed | progress |
 | [Takes were refused beside large puts](large-put-has-takes-refused.md) | fixed | progress |
 | [The last call passes an older writer](last-call-passes-older-writer.md) | fixed | progress |
@@ -551,11 +615,13 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Timeouts had no verdict while patience held a step back](patience-leaves-timeout-unknown.md) | fixed | progress |
 | [Polling subscribers stall a filtered broadcast](polling-readers-stall-filtered-broadcast.md) | fixed | progress |
 | [A take behind a priority was refused beside two items](priority-refuses-beside-items.md) | fixed | progress |
+| [A shard that was put back amid moves names no command](put-back-shard-names-no-command.md) | fixed | progress |
 | [A cut never stepped after `recover`](recovered-cut-never-steps.md) | fixed | progress |
 | [A request was refused just after another shard had acknowledged its partner](refused-after-far-step.md) | fixed | progress |
 | [A crash just after the partner's return left a shard waiting for the third copy](rejoined-pair-has-no-promise.md) | fixed | progress |
 | [A writer at another site starved behind younger local ones](remote-writer-starves.md) | fixed | progress |
 | [Renewals from another shard starved `work`](renewals-starve-work.md) | fixed | progress |
+| [A replacement whose spare was away turns back to the dead server for good](replacement-turns-back-to-dead-server.md) | fixed | progress |
 | [A failover shuts a split buffer that has places](restart-shuts-split-buffer.md) | fixed | progress |
 | [A restarted copy stopped a cut-off site's queue for 4 s](restarted-copy-waits-for-catalog.md) | fixed | progress |
 | [A server that was away while the founders were replaced never came back](returning-server-never-rejoins.md) | fixed | progress |
@@ -576,6 +642,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A withdrawn request's place came back at some copies](withdrawn-place-comes-back.md) | fixed | progress |
 | [A folder without its newest manifest passed for whole](backup-without-newest-manifest.md) | fixed | saved |
 | [A server that joined with a full disk made deploys hang](bad-disk-at-join.md) | fixed | saved |
+| [A bag's `durability: site` puts another buffer's jobs on that site](bag-makes-jobs-site-durable.md) | fixed | saved |
 | [Items were dropped once their put port had been removed](closed-input-items-dropped.md) | fixed | saved |
 | [Chunks that were given up, awaited for ever, or never counted](copies-that-were-given-up.md) | fixed | saved |
 | [One bad sector over a log's head cost all that followed the snapshot](covered-sector-damaged.md) | fixed | saved |
@@ -597,9 +664,15 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A connector outside its placement could not be purged](unmet-placement-stops-upkeep.md) | fixed | saved |
 | [A malformed `revoked.txt` ended a live reader's take](bad-revocations-lapse-live-take.md) | fixed | security |
 | [`status` passed a faulty `revoked.txt`](bad-revocations-pass-status.md) | fixed | security |
+| [A put that has fired is answered 401](fired-put-is-answered-401.md) | fixed | security |
 | [The first repeat ended the wait for the others](first-repeat-ends-wait-for-rest.md) | fixed | security |
 | [A saved take ended with its client's former token](former-token-ends-saved-take.md) | fixed | security |
+| [One service read another's items in the history](history-shows-other-services-items.md) | fixed | security |
+| [A token that is a moment late ends a partitioned writer](late-token-ends-unopened-partition.md) | fixed | security |
 | [A token with 250 grants worked in no gRPC client](long-token-fails-over-grpc.md) | fixed | security |
+| [`recover` revives a revoked token](recover-revives-revoked-token.md) | fixed | security |
+| [A refusal quotes what another service has put](refusal-quotes-other-writers-value.md) | fixed | security |
+| [A restore revives a revoked token](restore-revives-revoked-token.md) | fixed | security |
 | [A revoked token went on taking items](revoked-token-gets-new-items.md) | fixed | security |
 | [A token that two servers of three had revoked still worked](revoked-token-works-at-one-server.md) | fixed | security |
 | [A token for one port saw other tenants' buffers](tenant-sees-other-tenants.md) | fixed | security |
