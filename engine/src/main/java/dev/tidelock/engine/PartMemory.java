@@ -17,7 +17,18 @@ public interface PartMemory {
         public void release(Part part) {}
     };
 
-    /** The part needs {@code excessBytes} beyond its definition, for rows that a larger heap let in */
+    /** For an engine that only rehearses, and so has no share of the heap. */
+    PartMemory WITHOUT_EXCESS = new PartMemory() {
+        @Override
+        public boolean admit(Part part, long excessBytes) {
+            return excessBytes == 0;
+        }
+
+        @Override
+        public void release(Part part) {}
+    };
+
+    /** The part needs {@code excessBytes} beyond its definition, for tables that a larger heap let in. */
     boolean admit(Part part, long excessBytes);
 
     /** It may be called for a part that is not in. */

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
  *
  * @param usedBytes what the deployment's items and outcomes take there, with shared values counted once
  * @param roomBytes what its successor may bring there. That is past the shard's budget, so its writers may have to wait.
- * @param shelved for each keyed buffer with rows on shelves, its share of all that this heap can hand over.
+ * @param shelved for each keyed buffer with a table on shelves, its share of all that this heap can hand over.
  */
 public record Space(long usedBytes, long roomBytes, Map<String, Double> shelved) {
     /** A move or a change brings the rows of the buffers that it carries back into this heap, wherever they go. */

@@ -132,7 +132,8 @@ record KeyedAsset(KeyedStore keyed) implements Asset {
         if (unnumbered
                 || keyed.definition.cancels()
                 || (!jobs && keyed.queues().items() > 0)
-                || keyed.rows().hasShelves()) {
+                || keyed.rows().hasShelves()
+                || keyed.queues().hasShelves()) {
             return null;
         }
         // A job's row gets its place in the inlet as its id.

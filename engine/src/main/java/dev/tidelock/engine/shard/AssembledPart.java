@@ -84,6 +84,7 @@ final class AssembledPart {
         this.endedBytes = ended ? Weight.ofEnded(store) : halted ? weight() - store.sharedBytes() : 0;
         this.asleep = !ended && (halted || !partMemory.admit(store.part(), store.excessBytes()));
         if (!asleep && !ended) {
+            store.keyed().forEach(KeyedStore::unshelve);
             addRegions();
         }
         buffers = new Buffers(live, ends);

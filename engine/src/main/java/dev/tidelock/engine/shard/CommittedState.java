@@ -209,7 +209,7 @@ public final class CommittedState implements ShardState {
     @Override
     public Engine rehearse(long nowNanos, Predicate<PartId> halted) {
         return new Leader(
-                store.copyOfLatest(REHEARSED_PARTS), store.skippedTerms() + 1, nowNanos, PartMemory.ENDLESS, halted);
+                store.copyOfLatest(REHEARSED_PARTS), store.skippedTerms() + 1, nowNanos, PartMemory.WITHOUT_EXCESS, halted);
     }
 
     @Override

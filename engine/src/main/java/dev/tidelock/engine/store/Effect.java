@@ -423,6 +423,10 @@ public sealed interface Effect {
         Subscribe at(int face, long next) {
             return new Subscribe(face, client, next, holds, sinceMillis, where);
         }
+
+        Subscribe filteredBy(String test) {
+            return new Subscribe(end, client, offset, holds, sinceMillis, test);
+        }
     }
 
     /** The subscriber has said that it is one at these partitions, which are the bits of a {@link java.util.BitSet}. */

@@ -1,5 +1,9 @@
 package dev.tidelock.engine.store;
 
+import java.util.stream.LongStream;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -96,6 +100,45 @@ public final class KeyQueue {
     KeyQueue(long id, String key) {
         this.id = id;
         this.key = key;
+    }
+
+    /** For a shelf. Its marks are four numbers for each extent, and then a tag for each loose item. */
+    TableRow toRow() {
+        LongStream.Builder marks = LongStream.builder();
+        for (Extent extent = first; extent != null; extent = extent.next) {
+            marks.add(extent.end).add(extent.count).add(extent.bytes).add(extent.tag);
+        }
+        List<Value> items = new ArrayList<>(looseCount());
+        for (int place = 0; place < looseCount(); place++) {
+            marks.add(loose(place).tag());
+            items.add(loose(place).item());
+        }
+        return new TableRow(id, key, 0, marks.build().toArray(), items);
+    }
+
+    /** Gives the effects that rebuild the queue of which that is the {@linkplain #toRow row}. */
+    static void describe(TableRow row, int face, Consumer<? super Effect.OnQueue> out) {
+        out.accept(new Effect.OpenQueue(face, row.id, row.key));
+        long[] marks = row.numbers;
+        int mark = 0;
+        for (; mark < marks.length - row.heapItems.size(); mark += 4) {
+            out.accept(new Effect.AddExtent(
+                    face, row.id, marks[mark], (int) marks[mark + 1], (int) marks[mark + 2], marks[mark + 3]));
+        }
+        for (Value item : row.heapItems) {
+            out.accept(new Effect.Enqueue(face, row.id, marks[mark++], item));
+        }
+    }
+
+    /** Gives the effects that rebuild it. */
+    void describe(int face, Consumer<Effect> out) {
+        out.accept(new Effect.OpenQueue(face, id, key));
+        for (Extent extent = first; extent != null; extent = extent.next) {
+            out.accept(new Effect.AddExtent(face, id, extent.end, extent.count, extent.bytes, extent.tag));
+        }
+        for (int place = 0; place < looseCount(); place++) {
+            out.accept(new Effect.Enqueue(face, id, loose(place).tag(), loose(place).item()));
+        }
     }
 
     public long size() {

@@ -1,5 +1,11 @@
 package dev.tidelock.engine.store;
 
+import java.util.Comparator;
+import java.io.IOException;
+import dev.tidelock.engine.SpillSpace;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Iterators;
+import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +37,8 @@ public final class KeyQueues {
     /** With its place in a ring that may be half empty. */
     private static final int ENTRY_BYTES = 32;
 
+    private static final Comparator<KeyQueue> BY_ID = Comparator.comparingLong(queue -> queue.id);
+
     private final Items privateQueue;
     private final Map<Long, KeyQueue> byId = new LinkedHashMap<>(0);
     private final Map<String, KeyQueue> byKey = new HashMap<>(0);
@@ -38,6 +46,9 @@ public final class KeyQueues {
 
     /** Those that have had loose items longest come first. That order is not saved. */
     private final SequencedSet<KeyQueue> withLoose = new LinkedHashSet<>(0);
+
+    /** Null unless this copy's heap was too small for all. The maps then have only those that have been used since. */
+    private @Nullable TableRows shelved;
 
     private long unusedId;
     private long items;
@@ -51,15 +62,18 @@ public final class KeyQueues {
     }
 
     public @Nullable KeyQueue of(String key) {
+        checkUnshelved();
         return byKey.get(key);
     }
 
     public KeyQueue get(long id) {
-        return requireNonNull(byId.get(id));
+        KeyQueue queue = byId.get(id);
+        return queue == null ? takeFromShelf(id) : queue;
     }
 
     /** In the order in which they were opened. */
     public Collection<KeyQueue> all() {
+        checkUnshelved();
         return byId.values();
     }
 
@@ -95,10 +109,15 @@ public final class KeyQueues {
 
     /** In the order of the private queue. */
     public Collection<Extent> extents() {
+        checkUnshelved();
         return byEnd.values();
     }
 
+    /** It leaves out shelves. */
     void forEachLoose(Consumer<Value> work) {
+        if (shelved != null) {
+            shelved.inHeap().forEach(row -> row.heapItems.forEach(work));
+        }
         for (KeyQueue queue : withLoose) {
             for (int place = 0; place < queue.looseCount(); place++) {
                 work.accept(queue.loose(place).item());
@@ -106,17 +125,98 @@ public final class KeyQueues {
         }
     }
 
+    /** In the order of their ids, which is that in which they were opened. */
     void describe(int face, Consumer<Effect> out) {
-        for (KeyQueue queue : all()) {
-            out.accept(new Effect.OpenQueue(face, queue.id, queue.key));
-            for (Extent extent = queue.first; extent != null; extent = extent.next) {
-                out.accept(new Effect.AddExtent(face, queue.id, extent.end, extent.count, extent.bytes, extent.tag));
-            }
-            for (int place = 0; place < queue.looseCount(); place++) {
-                Entry entry = queue.loose(place);
-                out.accept(new Effect.Enqueue(face, queue.id, entry.tag(), entry.item()));
-            }
+        if (shelved == null) {
+            byId.values().forEach(queue -> queue.describe(face, out));
+            return;
         }
+        PeekingIterator<KeyQueue> inHeap = Iterators.peekingIterator(
+                byId.values().stream().sorted(BY_ID).iterator());
+        shelved.stream().forEachOrdered(row -> {
+            while (inHeap.hasNext() && inHeap.peek().id < row.id) {
+                inHeap.next().describe(face, out);
+            }
+            KeyQueue.describe(row, face, out);
+        });
+        inHeap.forEachRemaining(queue -> queue.describe(face, out));
+    }
+
+    /** As {@link #describe} into an empty one, which shares the shelves. */
+    void copyTo(KeyQueues target) {
+        byId.values().forEach(queue -> queue.describe(0, effect -> target.apply((Effect.OnQueue) effect)));
+        if (shelved != null) {
+            target.shelved = shelved.copy();
+            target.unusedId = unusedId;
+            target.setSums(sums());
+        }
+    }
+
+    public boolean hasShelves() {
+        return shelved != null;
+    }
+
+    /** What those that lie on no shelf take of the heap, without their items. */
+    long unshelvedBytes() {
+        return byId.values().stream().mapToLong(KeyQueues::weight).sum()
+                + (long) EXTENT_BYTES * byEnd.size()
+                + withLoose.stream().mapToLong(KeyQueue::looseCount).sum() * ENTRY_BYTES;
+    }
+
+    /** An effect on a queue brings that one back. */
+    void shelve(SpillSpace space) throws IOException {
+        if (shelved == null && byId.size() < Shelf.FEWEST) {
+            return;
+        }
+        TableRows rows = shelved == null ? new TableRows() : shelved;
+        shelved = rows;
+        byId.values().stream().sorted(BY_ID).forEachOrdered(queue -> rows.put(queue.toRow()));
+        dropObjects();
+        rows.shelve(space);
+    }
+
+    /** Brings all back, for a leader that is to run the buffer. */
+    void unshelve() {
+        if (shelved == null) {
+            return;
+        }
+        KeyQueues stored = new KeyQueues(privateQueue);
+        copyTo(stored);
+        shelved = null;
+        dropObjects();
+        setSums(new long[sums().length]);
+        stored.describe(0, effect -> apply((Effect.OnQueue) effect));
+    }
+
+    private void dropObjects() {
+        byId.clear();
+        byKey.clear();
+        byEnd.clear();
+        withLoose.clear();
+    }
+
+    /** The sums count it all along. */
+    private KeyQueue takeFromShelf(long id) {
+        long[] sums = sums();
+        KeyQueue.describe(requireNonNull(shelved).remove(id), 0, this::apply);
+        setSums(sums);
+        return requireNonNull(byId.get(id));
+    }
+
+    private long[] sums() {
+        return new long[] {items, looseBytes, looseHeapBytes, indexBytes, pagedBytes};
+    }
+
+    private void setSums(long[] sums) {
+        items = sums[0];
+        looseBytes = sums[1];
+        looseHeapBytes = sums[2];
+        indexBytes = sums[3];
+        pagedBytes = sums[4];
+    }
+
+    private void checkUnshelved() {
+        checkState(shelved == null, "some queues lie on shelves");
     }
 
     void apply(Effect.OnQueue effect) {
@@ -179,6 +279,7 @@ public final class KeyQueues {
     }
 
     private void join(Effect.JoinExtents effect) {
+        KeyQueue queue = get(effect.queue());
         Extent first = requireNonNull(byEnd.get(effect.firstEndIndex()));
         Extent before = first.previous;
         int count = 0;
@@ -189,7 +290,7 @@ public final class KeyQueues {
             count += gone.count;
             unlink(gone);
         }
-        link(new Extent(first.queue, privateQueue.end(), count, effect.bytes(), first.tag), before);
+        link(new Extent(queue, privateQueue.end(), count, effect.bytes(), first.tag), before);
     }
 
     private void dropLoose(KeyQueue queue, int count) {

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.store;
 
+import java.io.IOException;
+import dev.tidelock.engine.SpillSpace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -217,11 +219,29 @@ public final class KeyedStore {
     }
 
     /**
-     * What running it would take of a heap that its rows do not fit, and otherwise 0. A leader indexes every row, and may bring each back
-     * from its shelf. Those share no objects with the index, so they take half as much again.
+     * What running it would take of a heap that its table does not fit, and otherwise 0. A leader indexes every row, queue and filter, and may
+     * bring each back from its shelf. Those share no objects with the index, so they take half as much again.
      */
     public long excessBytes() {
-        return rows.hasShelves() ? bareRowBytes * 3 / 2 + rackBytes() : 0;
+        return (rows.hasShelves() ? bareRowBytes * 3 / 2 + rackBytes() : 0)
+                + (queues.hasShelves() ? queues.heapBytes() * 3 / 2 : 0)
+                + (log != null && log.hasShelves() ? log.heapBytes() : 0);
+    }
+
+    /** For a leader that has room for the {@link #excessBytes}, before it runs the buffer. Rows are read from their shelves as they are needed. */
+    public void unshelve() {
+        queues.unshelve();
+        if (log != null) {
+            log.unshelve();
+        }
+    }
+
+    void shelve(SpillSpace space) throws IOException {
+        rows.shelve(space);
+        queues.shelve(space);
+        if (log != null) {
+            log.shelve(space);
+        }
     }
 
     /** The sizes of the rows' items that are not paged out. */
@@ -316,7 +336,11 @@ public final class KeyedStore {
         cancelMarks
                 .tailMap(cancelInlet().start())
                 .forEach((index, ends) -> out.accept(new Effect.CancelMark(face, index, ends)));
-        queues.describe(face, out);
+        if (out instanceof StoreCopy copy) {
+            queues.copyTo(requireNonNull(copy.target().end(face).keyed).queues);
+        } else {
+            queues.describe(face, out);
+        }
         if (log != null) {
             log.describe(face, out);
         }

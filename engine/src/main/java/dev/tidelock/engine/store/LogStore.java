@@ -1,5 +1,9 @@
 package dev.tidelock.engine.store;
 
+import java.util.function.Supplier;
+import java.util.HashMap;
+import java.io.IOException;
+import dev.tidelock.engine.SpillSpace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +32,14 @@ public final class LogStore {
 
     private static final int PARTITIONS_BYTES = 256;
 
+    /** A shorter filter takes as much of the heap on a shelf. */
+    private static final int LEAST_SHELVED_CHARACTERS = 128;
+
+    private record ShelvedFilter(int characters, Supplier<ByteString> text) {}
+
+    /** By subscriber, the filters that did not fit this copy's heap. Their {@link #cursors} have an empty one in its place. */
+    private final Map<String, ShelvedFilter> shelved = new HashMap<>(0);
+
     private final Map<String, Effect.Subscribe> cursors = new LinkedHashMap<>();
     private final Map<String, ByteString> partitions = new LinkedHashMap<>(0);
     private final Items items;
@@ -42,6 +54,7 @@ public final class LogStore {
         this.timeOfDay = timeOfDay;
     }
 
+    /** In a part that sleeps, they may lack their filters. */
     public Collection<Effect.Subscribe> cursors() {
         return cursors.values();
     }
@@ -86,13 +99,13 @@ public final class LogStore {
 
     void apply(Effect.OnLog effect) {
         switch (effect) {
-            case Effect.Subscribe cursor -> heapBytes += weight(cursor) - weight(cursors.put(cursor.client(), cursor));
+            case Effect.Subscribe cursor -> heapBytes += weight(cursor) - weightOfGone(cursors.put(cursor.client(), cursor));
             case Effect.Advance(int face, String client, long offset) ->
                 cursors.put(client, cursor(client).at(face, offset));
             case Effect.SubscribedAt known ->
                 heapBytes += partitions.put(known.client(), known.partitions()) == null ? PARTITIONS_BYTES : 0;
             case Effect.Unsubscribe gone -> {
-                heapBytes -= weight(cursors.remove(gone.client()));
+                heapBytes -= weightOfGone(cursors.remove(gone.client()));
                 heapBytes -= partitions.remove(gone.client()) == null ? 0 : PARTITIONS_BYTES;
             }
             case Effect.LogTimes times -> {
@@ -104,15 +117,67 @@ public final class LogStore {
 
     void describe(int face, Consumer<Effect> out) {
         out.accept(new Effect.LogTimes(face, droppedMillis, newestMillis));
-        cursors().forEach(cursor -> out.accept(cursor.at(face, cursor.offset())));
+        if (out instanceof StoreCopy copy) {
+            cursors().forEach(cursor -> out.accept(cursor.at(face, cursor.offset())));
+            LogStore target = requireNonNull(requireNonNull(copy.target().end(face).keyed).log);
+            target.shelved.putAll(shelved);
+            shelved.values().forEach(filter -> target.heapBytes += filterBytes(filter.characters));
+        } else {
+            cursors().forEach(cursor -> out.accept(withFilter(cursor).at(face, cursor.offset())));
+        }
         partitions.forEach((client, bits) -> out.accept(new Effect.SubscribedAt(face, client, bits)));
     }
 
-    private static long weight(Effect.@Nullable Subscribe cursor) {
-        return cursor == null
-                ? 0
-                : SUBSCRIBER_BYTES
-                        + (cursor.where().isEmpty() ? 0 : FILTER_BYTES)
-                        + 2L * (cursor.client().length() + cursor.where().length());
+    boolean hasShelves() {
+        return !shelved.isEmpty();
+    }
+
+    /** Of the filters that could go to a shelf. */
+    long unshelvedBytes() {
+        return cursors().stream()
+                .mapToLong(cursor -> cursor.where().length())
+                .filter(characters -> characters >= LEAST_SHELVED_CHARACTERS)
+                .sum();
+    }
+
+    void shelve(SpillSpace space) throws IOException {
+        for (Map.Entry<String, Effect.Subscribe> entry : cursors.entrySet()) {
+            String where = entry.getValue().where();
+            if (where.length() >= LEAST_SHELVED_CHARACTERS) {
+                shelved.put(
+                        entry.getKey(),
+                        new ShelvedFilter(where.length(), Shelf.keep(ByteString.copyFromUtf8(where), space)));
+                entry.setValue(entry.getValue().filteredBy(""));
+            }
+        }
+    }
+
+    void unshelve() {
+        if (hasShelves()) {
+            cursors.replaceAll((_, cursor) -> withFilter(cursor));
+            shelved.clear();
+        }
+    }
+
+    private Effect.Subscribe withFilter(Effect.Subscribe cursor) {
+        ShelvedFilter filter = shelved.get(cursor.client());
+        return filter == null ? cursor : cursor.filteredBy(filter.text.get().toStringUtf8());
+    }
+
+    /** Also drops its filter, if that is on a shelf. */
+    private long weightOfGone(Effect.@Nullable Subscribe cursor) {
+        if (cursor == null) {
+            return 0;
+        }
+        ShelvedFilter filter = shelved.remove(cursor.client());
+        return weight(cursor) + (filter == null ? 0 : filterBytes(filter.characters));
+    }
+
+    private static long weight(Effect.Subscribe cursor) {
+        return SUBSCRIBER_BYTES + 2L * cursor.client().length() + filterBytes(cursor.where().length());
+    }
+
+    private static long filterBytes(int characters) {
+        return characters == 0 ? 0 : FILTER_BYTES + 2L * characters;
     }
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Puts a store's loose items, outcomes and rows on {@linkplain Shelf shelves} when, with their objects, they take more of the heap than it may have.
+ * Puts a store's loose items, outcomes and tables on {@linkplain Shelf shelves} when, with their objects, they take more of the heap than it may have.
  * That is no change of durable state: they are still loose, and a leader seals them as it would others.
  */
 final class Shelving {
@@ -21,6 +21,9 @@ final class Shelving {
 
     /** A row with its key, its array and its list, all empty. */
     private static final int ROW_BYTES = 128;
+
+    /** A queue by key that is opened, or comes back from its shelf, with one entry. */
+    private static final int QUEUE_BYTES = 512;
 
     private final SpillSpace space;
     private long roomBytes;
@@ -50,17 +53,15 @@ final class Shelving {
         Census census = new Census();
         ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(census));
         ends.forEach(end -> end.ledgers().forEach(census::add));
-        List<TableRows> tables = store.parts().stream()
-                .flatMap(part -> part.keyed().stream())
-                .map(KeyedStore::rows)
-                .toList();
-        tables.forEach(rows -> rows.inHeap().forEach(census::add));
+        List<KeyedStore> tables =
+                store.parts().stream().flatMap(part -> part.keyed().stream()).toList();
+        tables.forEach(census::add);
         if (census.heapBytes > limitBytes) {
             shelve(ends, tables, census::stays, numbered);
         }
     }
 
-    private void shelve(List<EndStore> ends, List<TableRows> tables, Predicate<Value> stays, ValueRing... numbered) {
+    private void shelve(List<EndStore> ends, List<KeyedStore> tables, Predicate<Value> stays, ValueRing... numbered) {
         try {
             for (ValueRing values : numbered) {
                 values.shelve(stays, space);
@@ -73,8 +74,8 @@ final class Shelving {
                     ledger.shelve(stays, space);
                 }
             }
-            for (TableRows rows : tables) {
-                rows.shelve(space);
+            for (KeyedStore table : tables) {
+                table.shelve(space);
             }
         } catch (IOException _) {
             // The space has reported it, and the next review tries again.
@@ -89,6 +90,7 @@ final class Shelving {
                         * (Items.OVERHEAD_BYTES
                                 + Ledger.OUTCOME_BYTES * (run.sinks().size() + 1L));
             case Effect.Row change -> ROW_BYTES + change.row().heapItems.size() * Items.OVERHEAD_BYTES;
+            case Effect.OnQueue _ -> QUEUE_BYTES;
             case Effect.Unseal unseal -> unseal.items().size() * Items.OVERHEAD_BYTES;
             case Effect.Prepare prepare -> {
                 long bytes = 0;
@@ -121,7 +123,13 @@ final class Shelving {
             ledger.forEachValue(this);
         }
 
-        void add(TableRow row) {
+        void add(KeyedStore table) {
+            table.rows().inHeap().forEach(this::add);
+            table.queues().forEachLoose(this);
+            heapBytes += table.queues().unshelvedBytes() + (table.log == null ? 0 : table.log.unshelvedBytes());
+        }
+
+        private void add(TableRow row) {
             heapBytes += ROW_BYTES + row.key.length() + (long) Long.BYTES * row.numbers.length;
             row.heapItems.forEach(this);
         }

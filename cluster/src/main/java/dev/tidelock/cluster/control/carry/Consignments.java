@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control.carry;
 
+import dev.tidelock.engine.Stake;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -125,7 +126,7 @@ public final class Consignments {
         return needs;
     }
 
-    /** By old shard, the buffers from which any item is carried over. */
+    /** By old shard, the buffers from which any item or subscriber is carried over. */
     public SetMultimap<Integer, String> carried() {
         return carried;
     }
@@ -244,7 +245,7 @@ public final class Consignments {
 
     private void send(int shard, int leg, Found from, Move move) {
         Stock stock = from.stock();
-        if (stock.kind() == End.Kind.POP && move.count() > 0) {
+        if (stock.kind() == End.Kind.POP && (move.count() > 0 || stock.has(Stake.Kind.OFFSETS))) {
             carried.put(from.shard(), stock.name());
         }
         double share = stock.items() == 0 ? 1 : (double) move.count() / stock.items();

@@ -68,9 +68,9 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
     public static void requireHandover(String name, Space source, Predicate<String> buffers) {
         if (!source.canHandOver(buffers)) {
             throw Refusals.of(
-                    name + " has more open groups or jobs than its servers' heaps can carry over",
+                    name + " has more open groups, jobs, names or filters than its servers' heaps can carry over",
                     source.shelved().keySet().stream().filter(buffers).sorted().toList(),
-                    "restart the servers with larger heaps, or purge those buffers");
+                    "restart the servers with larger heaps, or purge those buffers; a log's filters go only with `undeploy --force`");
         }
     }
 }

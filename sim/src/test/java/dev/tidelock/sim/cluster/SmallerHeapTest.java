@@ -1,0 +1,131 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.engine.Opening;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.PartMemory;
+import dev.tidelock.engine.Seek;
+import dev.tidelock.engine.SpillSpace;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Queues by key and filters that a larger heap let in. */
+class SmallerHeapTest {
+    private static final String MAILBOX =
+            "(in, out, unclaimed) { mailbox<\"value.to\", \"1h\", 1000>(in, out, unclaimed) }";
+    private static final int NAMES = 100;
+
+    private static final SpillSpace TINY = new SpillSpace() {
+        @Override
+        public long limitBytes() {
+            return 4000;
+        }
+
+        @Override
+        public Supplier<ByteString> spill(ByteString bytes) {
+            return () -> bytes;
+        }
+    };
+
+    private static Value item(int name, int round) {
+        return Value.json("{\"to\":\"n%d\",\"round\":\"%0300d\"}".formatted(name, round));
+    }
+
+    private static void putRounds(SteppedDisk disk, int from, int to) {
+        Service writer = disk.cluster.open("in", "from-" + from);
+        for (int round = from; round < to; round++) {
+            for (int name = 0; name < NAMES; name++) {
+                writer.put(item(name, round));
+            }
+            disk.run(10);
+        }
+    }
+
+    private static List<Stock> stocks(SteppedDisk disk) {
+        List<Stock> stocks = new ArrayList<>();
+        disk.cluster.host(0).engine.admin().count(1, stocks::addAll);
+        disk.run(5);
+        return stocks;
+    }
+
+    private static void restart(SteppedDisk disk, SpillSpace space, PartMemory memory) throws IOException {
+        disk.run(100);
+        disk.cluster.spillSpace = space;
+        disk.cluster.partMemory = memory;
+        var _ = disk.cluster.restart(0);
+        disk.attach();
+    }
+
+    @Test
+    void aMailboxSleepsOnShelvesAndIsWholeAfterwards() throws IOException {
+        SmallChunks disk = new SmallChunks(MAILBOX, "");
+        putRounds(disk, 0, 20);
+        restart(disk, SpillSpace.NONE, PartMemory.WITHOUT_EXCESS);
+        List<Stock> roomy = stocks(disk);
+
+        restart(disk, TINY, PartMemory.WITHOUT_EXCESS);
+        assertThat(disk.cluster.open("out", "n1").hears()).containsExactly("TOO_MANY");
+        assertThat(stocks(disk)).isEqualTo(roomy);
+
+        restart(disk, SpillSpace.NONE, PartMemory.WITHOUT_EXCESS);
+        assertEachGets(disk, 0, 20);
+    }
+
+    @Test
+    void aCopyFollowsItsLeaderWithItsQueuesOnShelves() throws IOException {
+        SmallChunks disk = new SmallChunks(MAILBOX, "");
+        putRounds(disk, 0, 20);
+        restart(disk, TINY, PartMemory.ENDLESS);
+        putRounds(disk, 20, 60);
+        assertEachGets(disk, 0, 15);
+        disk.run(100);
+        List<Stock> leaders = stocks(disk);
+
+        disk.cluster.elect(0);
+        disk.attach();
+        assertThat(stocks(disk).getLast().items()).isEqualTo(leaders.getLast().items());
+        assertEachGets(disk, 15, 40);
+        restart(disk, SpillSpace.NONE, PartMemory.ENDLESS);
+        assertEachGets(disk, 40, 60);
+    }
+
+    private static void assertEachGets(SteppedDisk disk, int from, int to) {
+        for (int name = 0; name < NAMES; name++) {
+            int own = name;
+            Service reader = disk.cluster.open("out", "n" + name);
+            reader.takeAll(to);
+            disk.run(60);
+            assertThat(reader.taken.subList(from, reader.taken.size()))
+                    .isEqualTo(IntStream.range(from, to)
+                            .mapToObj(round -> item(own, round))
+                            .toList());
+        }
+    }
+
+    @Test
+    void aLogSleepsWithItsFiltersOnShelvesAndKeepsThem() throws IOException {
+        SteppedDisk disk = new SteppedDisk("(in, out) { log<\"1h\", 1000>(in, out) }", "");
+        for (int name = 0; name < NAMES; name++) {
+            String where = "value.to == 'n%d' || value.to == '%s'".formatted(name, "x".repeat(200));
+            var seek = new Seek(Seek.Target.OLDEST, 0, where, false);
+            var _ = new Service(disk.cluster, "out", "n" + name, new Opening(Opening.Kind.STREAM, true, 0, 0, 0, seek));
+        }
+        putRounds(disk, 0, 1);
+
+        restart(disk, TINY, PartMemory.WITHOUT_EXCESS);
+        assertThat(disk.cluster.open("out", "n1").hears()).containsExactly("TOO_MANY");
+
+        restart(disk, TINY, PartMemory.ENDLESS);
+        Service reader = disk.cluster.open("out", "n7");
+        reader.takeAll(2);
+        disk.run(100);
+        assertThat(reader.taken).singleElement().asString().contains("\"n7\"");
+    }
+}
