@@ -16,7 +16,7 @@ A value stays an object if it has 4 KiB over all its holders and 128 bytes by it
 
 ## Rows
 
-The rows of keyed buffers count too, and go to shelves of 8 KiB, with their later changes beside them (`RowShelf`). But a leader indexes every row in its heap.
+The rows of keyed buffers count too, as do their [queues by key and filters](bugs/many-names-crash-smaller-heap.md), and go to shelves of 8 KiB, with their later changes beside them (`RowShelf`). But a leader indexes every row in its heap.
 So shelved rows count towards the parts that a server has built, and a part that does not fit sleeps, as one with too large a definition does. It keeps all that it holds, and answers 429.
 With 256 MB heaps, a `join` ran with 390,000 open groups and slept with 900,000. Its groups were whole once the heaps were large again. Indexes on disk were not built.
 

@@ -7,6 +7,7 @@ All servers restart with --small heaps, and the items of a plain queue must come
 under the large heaps again, or with --drop it is purged, or as a log undeployed, under the small ones.
 With --control the same items go to 100 names."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import Cluster, Verdict, options, run, say, until
@@ -32,8 +33,8 @@ def held(c: Cluster) -> object:
 def drops(c: Cluster, way: str) -> bool:
     if way == "log":
         return c.cli("undeploy", "post", "--force").code == 0
-    buffer = c.call("status", {"connector": "post"}).body["connectors"][0]["buffers"][0]["name"]
-    say(c.cli("purge", "post", buffer, "--yes").text)
+    for buffer in json.loads(c.cli("inspect", "post", "--json").out)["buffers"]:
+        say(c.cli("purge", "post", buffer["name"], "--yes").text)
     return c.put("post/in", "late", 1, {"to": "late"}, timeoutMs=10_000).ok and until(lambda: held(c) == 1, 10)
 
 
@@ -60,7 +61,8 @@ def case() -> Verdict:
         c.heap = args.large
         c.kill_everything()
         c.up()
-        taken = c.take("post/out", "customer-1", 1, timeoutMs=20_000)
+        until(lambda: c.ready(0), 60)
+        say("a take under the large heaps:", taken := c.take("post/out", "customer-1", 1, timeoutMs=20_000), held(c))
         its_own = taken.ok and (args.way == "jobs" or "customer-1'" in str(taken.value))
         whole = its_own and until(lambda: held(c) in (count, count - 1, count - 2), 10)
         return whole, f"{figure}; it was whole afterwards: {whole}"

@@ -36,6 +36,7 @@ public final class Rack {
     private final @Nullable Fit fit;
     private final LevelTree<Held> items;
     private long changes;
+    private @Nullable KnownMisfits misfits;
 
     /** For a bag or a pool. */
     public Rack(Primitive.Keyed rack) {
@@ -50,7 +51,18 @@ public final class Rack {
 
     /** A copy that another thread may read. It takes constant time. */
     public Rack snapshot() {
-        return new Rack(fit, items.snapshot(), changes);
+        Rack copy = new Rack(fit, items.snapshot(), changes);
+        copy.misfits = misfits;
+        return copy;
+    }
+
+    public void setMisfits(@Nullable KnownMisfits known) {
+        misfits = known;
+    }
+
+    /** No item of this pool up to that number fits the asking one. It is {@link #START} if nothing is known. */
+    public long lastKnownMisfit(Value asking) {
+        return misfits != null && misfits.has(asking) ? misfits.belowNumber() - 1 : START;
     }
 
     /** How many items have come or gone. */

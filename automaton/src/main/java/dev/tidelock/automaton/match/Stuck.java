@@ -18,6 +18,16 @@ public record Stuck(int end, int choice, Rack.@Nullable Held held, List<Lack> la
         ANY_CHANGE
     }
 
-    /** With a wish, only a new item that meets it counts. */
-    public record Lack(int end, Need need, @Nullable Wish wish) {}
+    /**
+     * With a wish, only a new item that meets it counts.
+     *
+     * @param misfits if no item of a pool meets the wish, how many were tested to show that. Otherwise {@link #SOME_FIT}.
+     */
+    public record Lack(int end, Need need, @Nullable Wish wish, int misfits) {
+        public static final int SOME_FIT = -1;
+
+        public Lack(int end, Need need, @Nullable Wish wish) {
+            this(end, need, wish, SOME_FIT);
+        }
+    }
 }

@@ -38,6 +38,9 @@ public interface Automaton {
      */
     void wake(int end);
 
+    /** Has it search again wherever a search has run past its limit. Returns whether one has. */
+    boolean wakeUndecided();
+
     /**
      * Finds an allowed, connected step, or returns false if there is none. The caller makes the step's uses visible
      * through {@link Ends} before it calls again.

@@ -52,7 +52,7 @@ final class DeadEnds {
     /** The source has no further item. */
     void noteExhausted(int source, @Nullable Wish wish) {
         if (step != null) {
-            lacks.add(new Stuck.Lack(source, Stuck.Need.NEW_ITEM, wish));
+            lacks.add(new Stuck.Lack(source, Stuck.Need.NEW_ITEM, wish, flow.offers.misfits(source, wish)));
         }
     }
 

@@ -21,6 +21,9 @@ public final class Decision {
 
     int atom;
 
+    /** The search's, when it came to this decision. */
+    int backjumpsBefore;
+
     /** If not null, it draws the order of the alternatives. */
     @Nullable
     Scatter shuffle;

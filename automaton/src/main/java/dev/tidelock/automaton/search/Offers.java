@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.match.Stuck;
 import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.automaton.cel.Fit;
 import dev.tidelock.automaton.match.Rack;
@@ -29,6 +30,10 @@ final class Offers {
         Fit.@Nullable Mark mark;
         Rack.@Nullable Held last;
         boolean isOver;
+        int tested;
+
+        /** No item up to this number is to be given. */
+        long passed;
 
         @Nullable
         ExpressionException failure;
@@ -37,6 +42,10 @@ final class Offers {
             this.rack = rack;
             this.wish = wish;
             range = ranges == null ? Range.ALL : ranges.getOrDefault(source, Range.ALL);
+            passed = range.least() - 1;
+            if (wish != null && wish.ofPool() && !isGuess() && misfits == null) {
+                passed = Math.max(passed, rack.lastKnownMisfit(wish.asking()));
+            }
             try {
                 mark = wish == null || isGuess() ? null : wish.fit().markAsking(wish.asking(), flow.effort);
             } catch (ExpressionException e) {
@@ -53,7 +62,7 @@ final class Offers {
         Rack.@Nullable Held get(int source, int choice) {
             while (choice >= found.size() && !isOver) {
                 flow.effort.spend(1);
-                long above = last == null ? range.least() - 1 : last.number;
+                long above = last == null ? passed : last.number;
                 Rack.Held next = mark != null
                         ? rack.first(mark, above)
                         : skipsSleepers && !circuit.isPool(source) ? rack.firstAwake(above) : rack.after(last);
@@ -67,6 +76,7 @@ final class Offers {
         }
 
         boolean fits(Rack.Held held) {
+            tested++;
             try {
                 return wish == null || wish.fit().holds(wish.asking(), held.item, flow.effort);
             } catch (ExpressionException e) {
@@ -140,6 +150,14 @@ final class Offers {
             misfits.add(source, lookup.rack, lookup.wish, lookup.failure, flow.effort);
         }
         return held == null ? null : held.item;
+    }
+
+    /** For a source that has no further item. See {@link Stuck.Lack#misfits}. */
+    int misfits(int source, @Nullable Wish wish) {
+        Lookup lookup = wish != null && wish.ofPool() && circuit.isPool(source) ? lookups[source] : null;
+        return lookup != null && ranges == null && lookup.isOver && lookup.found.isEmpty() && wish.equals(lookup.wish)
+                ? lookup.tested
+                : Stuck.Lack.SOME_FIT;
     }
 
     /** What a source that has fired gives, if it is a rack. */

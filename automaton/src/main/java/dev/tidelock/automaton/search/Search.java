@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.search;
 
+import java.util.stream.IntStream;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Scatter;
 import java.util.ArrayList;
@@ -268,6 +269,7 @@ public final class Search {
             decisions.add(new Decision(flow, preferences));
         }
         decisions.get(depth).shuffle = shuffle;
+        decisions.get(depth).backjumpsBefore = backjumps;
         return decisions.get(depth++);
     }
 
@@ -322,6 +324,8 @@ public final class Search {
             if (mode != Circuit.NONE) {
                 if (depth == 1 && seedMode != Circuit.NONE) {
                     changeSeed(mode);
+                } else if (isAtFirstBag()) {
+                    backjumps = decision.backjumpsBefore;
                 }
                 keepBlame(decision, causes);
                 flow.undo(decision.mark);
@@ -331,6 +335,19 @@ public final class Search {
             causes.blame(decision.cause);
         }
         return false;
+    }
+
+    /** A bag's items are requests, like a seed's, so each has all the backjumps that are left. Below that, they multiply. */
+    private boolean isAtFirstBag() {
+        if (!isAmongItemsOfBag(depth)) {
+            return false;
+        }
+        return IntStream.range(seedMode == Circuit.NONE ? 1 : 2, depth).noneMatch(this::isAmongItemsOfBag);
+    }
+
+    private boolean isAmongItemsOfBag(int level) {
+        int atom = decisions.get(level - 1).atom;
+        return flow.circuit.hasRacks && flow.circuit.isRack(atom) && !flow.circuit.isPool(atom);
     }
 
     private void changeSeed(int mode) {

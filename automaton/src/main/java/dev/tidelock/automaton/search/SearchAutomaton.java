@@ -104,6 +104,12 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
+    public boolean wakeUndecided() {
+        undecided.stream().forEach(changed::add);
+        return !undecided.isEmpty();
+    }
+
+    @Override
     public boolean next(Step step, Patience patience) {
         return next(step, ends, patience);
     }

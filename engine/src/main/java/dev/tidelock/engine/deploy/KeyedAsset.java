@@ -106,6 +106,7 @@ record KeyedAsset(KeyedStore keyed) implements Asset {
                     Effect.DropArrivals _,
                     Effect.CancelMark _,
                     Effect.LateItems _,
+                    Effect.Misfits _,
                     Effect.OnQueue _,
                     Effect.OnLog _ -> false;
         };

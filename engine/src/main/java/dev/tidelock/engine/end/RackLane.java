@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.match.Rack;
@@ -18,6 +19,9 @@ public final class RackLane extends Lane {
 
         /** Ends the item's stay, and calls {@link #remove}. */
         void give(Rack.Held held);
+
+        /** None of the items that it has now fits any of these. */
+        void saveMisfits(List<Value> asking);
     }
 
     private final Rack rack;
@@ -69,6 +73,11 @@ public final class RackLane extends Lane {
         if (rack.contains(held)) {
             requireNonNull(keeper).give(held);
         }
+    }
+
+    /** See {@link Keeper#saveMisfits}. */
+    public void saveMisfits(List<Value> asking) {
+        requireNonNull(keeper).saveMisfits(asking);
     }
 
     /** An expression has failed on that item, which stays. */

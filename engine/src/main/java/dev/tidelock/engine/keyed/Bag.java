@@ -76,6 +76,11 @@ final class Bag extends Racked implements Cancellable {
     }
 
     @Override
+    public void saveMisfits(List<Value> asking) {
+        throw new IllegalStateException("only a pool is asked");
+    }
+
+    @Override
     public boolean takesRuns(int input) {
         return true;
     }

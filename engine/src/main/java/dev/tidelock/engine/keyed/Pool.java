@@ -1,5 +1,9 @@
 package dev.tidelock.engine.keyed;
 
+import java.util.List;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.automaton.match.KnownMisfits;
+import com.google.protobuf.ByteString;
 import static dev.tidelock.model.Primitive.Pool.ADD;
 import static dev.tidelock.model.Primitive.Pool.REMOVE;
 import static java.util.Objects.requireNonNull;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * safe since no region of a pool is cut, and so no round ever uses or relies on it.
  */
 final class Pool extends Racked {
+    private static final int MISFITS_LEVEL = 4;
+
+    private final String fits;
     private final Keys ids;
     private final Keys removals = new Keys(Expressions.ITEM);
 
@@ -35,6 +42,26 @@ final class Pool extends Racked {
     Pool(Primitive.Pool definition, Table table) {
         super(table);
         ids = new Keys(definition.key());
+        fits = definition.fits();
+        showMisfits();
+    }
+
+    @Override
+    public void saveMisfits(List<Value> asking) {
+        if (table.part.isRunning() && table.part.context.host.level() >= MISFITS_LEVEL) {
+            writeMisfits(KnownMisfits.of(fits, table.cursor, asking).digests());
+            table.wake();
+        }
+    }
+
+    private void writeMisfits(ByteString digests) {
+        table.write(new Effect.Misfits(table.store.face().index(), table.cursor, digests));
+        showMisfits();
+    }
+
+    private void showMisfits() {
+        Effect.Misfits known = table.store.misfits();
+        lane.rack().setMisfits(known == null ? null : new KnownMisfits(fits, known.belowRow(), known.digests()));
     }
 
     @Override
@@ -51,6 +78,15 @@ final class Pool extends Racked {
     void discard(TableRow row, Rack.Held held) {
         super.discard(row, held);
         byId.remove(row.key);
+        Effect.Misfits known = table.store.misfits();
+        if (known != null && hasNoRowBelow(known.belowRow())) {
+            writeMisfits(ByteString.EMPTY);
+        }
+    }
+
+    private boolean hasNoRowBelow(long id) {
+        TableRow oldest = table.store.rows().ceiling(0);
+        return oldest == null || oldest.id >= id;
     }
 
     @Override

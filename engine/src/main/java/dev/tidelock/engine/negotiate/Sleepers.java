@@ -77,15 +77,19 @@ final class Sleepers implements Dormitory.Host {
      * @param seen null unless it was made aside
      */
     boolean conclude(Step step, boolean found, @Nullable Snapshot seen, Patience patience) {
+        int asleep = dormitory == null ? 0 : dormitory.size();
         // The choices of a step number the lanes as they were.
         boolean renumbered = putToSleep(step, seen, patience) && found && seen == null;
         if (dormitory == null) {
             return true;
         }
+        // A search that gave up gets further without those.
+        boolean resumes = !found && dormitory.size() > asleep && view.automaton.wakeUndecided();
         boolean woken = dormitory.endSearch(
                 !found ? null : renumbered ? _ -> false : waiter -> passesOver(step, seen, waiter), patience);
+        dormitory.saveMisfits();
         // Long searches must get to fire though sleepers keep waking. Only a bag's order is exact.
-        return !renumbered && !(woken && (!found || seen == null || usesBag(step)));
+        return !renumbered && !resumes && !(woken && (!found || seen == null || usesBag(step)));
     }
 
     /** Whether a step that was found aside gives a bag's item, though an older one may have come to flow since that search began. */
@@ -162,6 +166,7 @@ final class Sleepers implements Dormitory.Host {
                 .filter(item -> seen == null || seen.stillHas(item.end(), item.choice(), item.held()))
                 .forEach(item -> waiters.put(new Waiter(lane(seen, item.end(), item.choice()), item.held()), item));
         context.count(Counter.SLEEPS, waiters.size());
+        stuck.forEach(item -> item.lacks().forEach(lack -> context.count(Counter.MISFITS, Math.max(0, lack.misfits()))));
         waiters.forEach((waiter, item) -> dormitory().putToSleep(waiter, item.lacks(), patience));
         return true;
     }

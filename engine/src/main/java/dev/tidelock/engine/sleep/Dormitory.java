@@ -1,5 +1,7 @@
 package dev.tidelock.engine.sleep;
 
+import dev.tidelock.model.Value;
+import dev.tidelock.engine.end.OwnEnd;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A new item or a free place can serve only a few, so it wakes them one at a time, oldest first, and the rest sleep on once it is gone.
  */
 public final class Dormitory implements Waiter.Listener {
+    /** A new leader repeats so many tests of a pool's items within about a tenth of a second. */
+    private static final long TESTS_WORTH_SAVING = 50_000;
+
     /** A new item, or an end that has become ready, on its way through a watch. */
     private static final class Call {
         final Watch watch;
@@ -86,6 +91,9 @@ public final class Dormitory implements Waiter.Listener {
     private final Set<Waiter> newItems = new LinkedHashSet<>();
     private final BitSet changedEnds = new BitSet();
 
+    /** Those whose items have been tested since {@link #saveMisfits} last looked. */
+    private final BitSet testedPools = new BitSet();
+
     private long searches = 1;
     private boolean isSearchingAside;
     private Consumer<Waiter> onWake = _ -> {};
@@ -119,6 +127,10 @@ public final class Dormitory implements Waiter.Listener {
         if (isWatched(end)) {
             changedEnds.set(end);
         }
+    }
+
+    public int size() {
+        return sleepers.size();
     }
 
     /** Whether a sleeper may be owed the next step. */
@@ -195,6 +207,30 @@ public final class Dormitory implements Waiter.Listener {
         return advance(_ -> false) || any;
     }
 
+    /** Between searches: has each pool save what none of its items fits, if to find that out again would cost more than to save it. */
+    public void saveMisfits() {
+        if (testedPools.isEmpty() || !calls.isEmpty() || !newItems.isEmpty()) {
+            return;
+        }
+        for (int end = testedPools.nextSetBit(0); end >= 0; end = testedPools.nextSetBit(0)) {
+            testedPools.clear(end);
+            long tests = 0;
+            long waiters = 0;
+            for (Watch watch : watchesOf(end)) {
+                tests += watch.key.ofPool() ? watch.unsavedTests : 0;
+                waiters += watch.size;
+            }
+            if (tests >= Math.max(TESTS_WORTH_SAVING, 2 * waiters) && host.end(end) instanceof OwnEnd pool) {
+                List<Value> asking = new ArrayList<>();
+                for (Watch watch : watchesOf(end)) {
+                    watch.unsavedTests = 0;
+                    watch.forEachUnmet(asking::add);
+                }
+                requireNonNull(pool.rackLane()).saveMisfits(asking);
+            }
+        }
+    }
+
     private boolean isWatched(int end) {
         return isSearchingAside || (!watches.isEmpty() && watches.containsKey(end));
     }
@@ -217,6 +253,9 @@ public final class Dormitory implements Waiter.Listener {
         } catch (Patience.RanOut _) {
             wish = null;
         }
+        if (lack.misfits() > 0) {
+            testedPools.set(lack.end());
+        }
         var key = new Watch.Key(
                 sleeper.waiter.lane().end.viewIndex,
                 lack.need(),
@@ -224,7 +263,7 @@ public final class Dormitory implements Waiter.Listener {
                 wish != null && wish.ofPool());
         watches.computeIfAbsent(lack.end(), _ -> new LinkedHashMap<>(2))
                 .computeIfAbsent(key, _ -> new Watch(lack.end(), key))
-                .add(sleeper, mark, wish);
+                .add(sleeper, mark, wish, lack.misfits());
     }
 
     private void takeInChange(int end) {
@@ -249,6 +288,9 @@ public final class Dormitory implements Waiter.Listener {
             if (watch.key.need() == Stuck.Need.NEW_ITEM) {
                 Arrival arrival = arrivals.computeIfAbsent(item, Arrival::new);
                 arrival.calls++;
+                if (watch.key.ofPool()) {
+                    testedPools.set(watch.end);
+                }
                 calls.add(new Call(watch, watch.new Cursor(item.item(), 0, searches, effort), arrival));
             }
         }

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.sleep;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.cel.ExpressionException;
@@ -15,13 +17,17 @@ final class Watch {
     /** @param fit that of the sleepers' wishes, if they have any */
     record Key(int source, Stuck.Need need, @Nullable Fit fit, boolean ofPool) {}
 
-    /** Where one sleeper is. */
+    /**
+     * Where one sleeper is.
+     *
+     * @param fitsNone whether no item of the pool meets its wish, but for those whose calls have yet to come to it
+     */
     record Place(
             Watch watch,
             Sleeper sleeper,
             long key,
             long rank,
-            @Nullable Wish wish) {}
+            @Nullable Wish wish, boolean fitsNone) {}
 
     /** Goes through the sleepers that something may concern, oldest first. */
     final class Cursor {
@@ -75,7 +81,9 @@ final class Watch {
         /** A test that is too long for a turn is left to the search. */
         private boolean isMet(@Nullable Wish wish, Effort effort) {
             try {
-                return wish == null || item == null || wish.isMetBy(item, effort);
+                boolean met = wish == null || item == null || wish.isMetBy(item, effort);
+                unsavedTests += met ? 0 : 1;
+                return met;
             } catch (Patience.RanOut _) {
                 return true;
             }
@@ -88,6 +96,11 @@ final class Watch {
     final Key key;
     private final LevelTree<Place> places = new LevelTree<>();
 
+    /** Of pairs that did not fit, since its pool last saved its misfits. */
+    long unsavedTests;
+
+    int size;
+
     Watch(int end, Key key) {
         this.end = end;
         this.key = key;
@@ -97,7 +110,9 @@ final class Watch {
         return places.isEmpty();
     }
 
-    void add(Sleeper sleeper, Fit.Mark mark, @Nullable Wish wish) {
+    void add(Sleeper sleeper, Fit.Mark mark, @Nullable Wish wish, int misfits) {
+        size++;
+        unsavedTests += Math.max(0, misfits);
         long rank = sleeper.waiter.rank();
         // Requests that have got their places back may be equally old.
         for (Place other;
@@ -105,12 +120,24 @@ final class Watch {
                         && other.rank == rank; ) {
             rank++;
         }
-        Place place = new Place(this, sleeper, mark.key(), rank, wish);
+        Place place = new Place(this, sleeper, mark.key(), rank, wish, wish != null && misfits != Stuck.Lack.SOME_FIT);
         places.add(place.key, rank, -mark.level(), place);
         sleeper.places.add(place);
     }
 
+    /** Gives the asking items of those whose wishes {@linkplain Place#fitsNone none meets}. */
+    void forEachUnmet(Consumer<Value> work) {
+        for (Place place = places.after(Long.MIN_VALUE, Long.MIN_VALUE);
+                place != null;
+                place = places.after(place.key, place.rank)) {
+            if (place.fitsNone) {
+                work.accept(requireNonNull(place.wish).asking());
+            }
+        }
+    }
+
     void remove(Place place) {
+        size--;
         places.remove(place.key, place.rank);
     }
 }

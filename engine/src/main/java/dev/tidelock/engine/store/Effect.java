@@ -385,6 +385,9 @@ public sealed interface Effect {
     /** The groups that wait at this join's {@code late} have so many items besides their first. Only from level 3 on. */
     record LateItems(int end, long further) implements OnTable {}
 
+    /** Replaces a pool's {@link dev.tidelock.automaton.match.KnownMisfits}. It needs level 4. */
+    record Misfits(int end, long belowRow, ByteString digests) implements OnTable {}
+
     /** A change to one of the table's {@link KeyQueues}. Only from level 3 on. */
     sealed interface OnQueue extends OnTable {
         long queue();

@@ -77,6 +77,7 @@ public final class KeyedStore {
     private Effect.Tally tally;
     private ImmutableSortedMap<Long, Long> arrearsNanos = ImmutableSortedMap.of();
     private ImmutableSet<String> confirmingPorts = ImmutableSet.of();
+    private Effect.@Nullable Misfits misfits;
     private long furtherLateItems;
     private long rowHeapBytes;
     private long bareRowBytes;
@@ -128,6 +129,10 @@ public final class KeyedStore {
     /** See {@link Effect.ConfirmingPort}. */
     public ImmutableSet<String> confirmingPorts() {
         return confirmingPorts;
+    }
+
+    public Effect.@Nullable Misfits misfits() {
+        return misfits;
     }
 
     /** See {@link Effect.LateItems}. */
@@ -215,7 +220,7 @@ public final class KeyedStore {
 
     /** With its queues by key, and a log's cursors. */
     public long rowHeapBytes() {
-        return rowHeapBytes + queues.heapBytes() + (log == null ? 0 : log.heapBytes());
+        return rowHeapBytes + (misfits == null ? 0 : misfits.digests().size()) + queues.heapBytes() + (log == null ? 0 : log.heapBytes());
     }
 
     /**
@@ -321,6 +326,9 @@ public final class KeyedStore {
             out.accept(new Effect.Arrears(face, arrearsNanos));
         }
         confirmingPorts.forEach(port -> out.accept(new Effect.ConfirmingPort(face, port)));
+        if (misfits != null) {
+            out.accept(new Effect.Misfits(face, misfits.belowRow(), misfits.digests()));
+        }
         if (furtherLateItems > 0) {
             out.accept(new Effect.LateItems(face, furtherLateItems));
         }
@@ -356,6 +364,7 @@ public final class KeyedStore {
                         .build();
             case Effect.OnQueue change -> queues.apply(change);
             case Effect.OnLog change -> requireNonNull(log).apply(change);
+            case Effect.Misfits known -> misfits = known.digests().isEmpty() ? null : known;
             case Effect.LateItems late -> furtherLateItems = late.further();
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
@@ -383,6 +392,7 @@ public final class KeyedStore {
                 pagedBytes = 0;
                 rowItems = 0;
                 furtherLateItems = 0;
+                misfits = null;
                 tally = new Effect.Tally(all.end(), tally.timeNanos(), 0, tally.cursor());
             }
         }

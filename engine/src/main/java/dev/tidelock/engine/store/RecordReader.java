@@ -127,6 +127,7 @@ public final class RecordReader {
             case Format.TAKE_QUEUED -> new Effect.TakeQueued(end(), small(), number(), end(), number(), small());
             case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
             case Format.SEAL_OUTCOMES -> new Effect.SealOutcomes(end(), small(), small(), chunk());
+            case Format.MISFITS -> new Effect.Misfits(end(), number(), in.readBytes());
             case Format.SEAL_SHARED ->
                 new Effect.SealShared(
                         end(),

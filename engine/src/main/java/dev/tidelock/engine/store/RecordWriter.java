@@ -143,6 +143,10 @@ public final class RecordWriter {
                 numbers(Format.SEAL_OUTCOMES, seal.end(), seal.lane(), seal.count());
                 chunk(seal.chunk());
             }
+            case Effect.Misfits known -> {
+                numbers(Format.MISFITS, known.end(), known.belowRow());
+                bytes.writeBytes(known.digests());
+            }
             case Effect.SealShared seal -> sealShared(seal);
             case Effect.AppendOutcomes(int end, int lane, OutcomeChunk outcomes, int skip) -> {
                 numbers(Format.APPEND_OUTCOMES, end, lane);

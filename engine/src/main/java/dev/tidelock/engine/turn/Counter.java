@@ -53,6 +53,8 @@ public enum Counter {
     SEARCHES_ASIDE,
     /** A put or an item of a bag is proved stuck, and goes to sleep. */
     SLEEPS,
+    /** Items of pools that were tested in vain for those. */
+    MISFITS,
     OUTDATED_SEARCHES,
     TREE_CHANGES,
     LINKS_LOST,

@@ -181,6 +181,7 @@ class StoredFormatsTest {
                                 new Effect.TakeQueued(1, 2, 300, 3, 40, 5),
                                 new Effect.SealShared(1, 2, 9, CHUNK, List.of(new SealedItems(1, 2, CHUNK, 3)), CHUNK),
                                 new Effect.SealShared(1, 2, 9, CHUNK, List.of(), null),
+                                new Effect.Misfits(1, 7, Samples.BYTES.bytes()),
                                 new Effect.SkipTakes(1, 2, 300),
                                 new Effect.Retire(1, "pod-é", 7, -9, 2, 6, false),
                                 new Effect.Retire(1, "import", 7, 6, 1, 6, true),

@@ -1,5 +1,8 @@
 package dev.tidelock.sim.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.model.Value;
@@ -37,5 +40,49 @@ class StuckRequestsTest {
         cluster.run(100);
 
         assertThat(booked.taken).hasSize(1);
+    }
+
+    /** The index does not cover {@code !=}. No resource fits any of 300 requests. */
+    private static Lockstep withTestedPairs(boolean resourcesFirst) {
+        Lockstep cluster = new Lockstep(QUAY.formatted("b.at != a.at"), "");
+        putAll(cluster, "add", resourcesFirst ? 300 : 1, "{\"id\":%d,\"at\":1}");
+        putAll(cluster, "ask", 300, "{\"id\":%d,\"at\":1}");
+        putAll(cluster, "add", resourcesFirst ? 0 : 300, "{\"id\":\"%d\",\"at\":1}");
+        cluster.run(100);
+        return cluster;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewLeaderTestsNoPairAgainAndMissesNoNewResource(boolean resourcesFirst) throws IOException {
+        Lockstep cluster = withTestedPairs(resourcesFirst);
+        var _ = cluster.restart(0);
+        cluster.run(100);
+        assertThat(cluster.count("sleeps")).isEqualTo(300);
+        assertThat(cluster.count("misfits")).isLessThan(resourcesFirst ? 1 : 45_000);
+
+        cluster.addShard(1);
+        cluster.move(1, _ -> {});
+        cluster.run(200);
+        cluster.movePorts(1);
+        assertThat(cluster.host(1).count("sleeps")).isEqualTo(300);
+        assertThat(cluster.host(1).count("misfits")).isLessThan(resourcesFirst ? 1 : 45_000);
+
+        Service booked = cluster.open("booked");
+        booked.takeAll(2);
+        putAll(cluster, "add", 1, "{\"id\":\"new%d\",\"at\":2}");
+        cluster.run(100);
+        assertThat(booked.taken).containsExactly(Value.json("{\"id\":\"new0\",\"at\":2}"));
+    }
+
+    @Test
+    void whatWasSavedSaysNothingOfAnotherTest() {
+        Lockstep cluster = withTestedPairs(true);
+        cluster.change(QUAY.formatted("b.at == a.at"), "").finish();
+        Service booked = cluster.open("booked");
+        booked.takeAll(300);
+        cluster.run(500);
+
+        assertThat(booked.taken).hasSize(300);
     }
 }
