@@ -6,6 +6,7 @@
 
 **Fix.** A pool saves digests of the asking items that none of its items fit, with the number below which that holds (`KnownMisfits`). Its items never change, so that stays true whatever else happens.
 A new leader still searches with each request once, which rebuilds its sleepers, but tests only newer resources. A pool saves after 50,000 tests in vain, or two for each sleeper if that is more. So most never do.
+Two texts are also compared without the CEL library now, which shortens the first search.
 
 | Other option | Why not |
 |---|---|

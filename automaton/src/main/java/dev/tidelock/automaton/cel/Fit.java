@@ -2,6 +2,7 @@ package dev.tidelock.automaton.cel;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import dev.cel.common.ast.CelExpr;
 import dev.tidelock.automaton.Effort;
@@ -35,6 +36,7 @@ public final class Fit {
             String relation,
             @Nullable Operand offered) {}
 
+    private static final CharMatcher SURROGATES = CharMatcher.inRange(Character.MIN_SURROGATE, Character.MAX_SURROGATE);
     private static final String EQUALS = "_==_";
     private static final Map<String, String> MIRRORED =
             Map.of(EQUALS, EQUALS, "_<_", "_>_", "_<=_", "_>=_", "_>_", "_<_", "_>=_", "_<=_");
@@ -193,14 +195,23 @@ public final class Fit {
         }
         Object wanted = conjunct.asking.picked(askingItem, effort);
         Object given = wanted == null ? null : conjunct.offered.picked(offeredItem, effort);
-        if (wanted instanceof String && given instanceof String) {
-            return conjunct.relation.equals(EQUALS) ? Boolean.valueOf(wanted.equals(given)) : null;
+        if (wanted instanceof String bound && given instanceof String text) {
+            if (conjunct.relation.equals(EQUALS)) {
+                return bound.equals(text);
+            }
+            // CEL orders texts by their code points.
+            return (SURROGATES.matchesAnyOf(text) || SURROGATES.matchesAnyOf(bound))
+                    ? null
+                    : Boolean.valueOf(holds(conjunct.relation, text.compareTo(bound)));
         }
-        if (!(wanted instanceof Long bound && given instanceof Long number)) {
-            return null;
+        if (wanted instanceof Long bound && given instanceof Long number) {
+            return holds(conjunct.relation, Long.compare(number, bound));
         }
-        int sign = Long.compare(number, bound);
-        return switch (conjunct.relation) {
+        return null;
+    }
+
+    private static boolean holds(String relation, int sign) {
+        return switch (relation) {
             case "_<_" -> sign < 0;
             case "_<=_" -> sign <= 0;
             case "_>_" -> sign > 0;

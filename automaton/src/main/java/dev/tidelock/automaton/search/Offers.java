@@ -1,9 +1,9 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.match.Stuck;
 import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.automaton.cel.Fit;
 import dev.tidelock.automaton.match.Rack;
+import dev.tidelock.automaton.match.Stuck;
 import dev.tidelock.automaton.match.Wish;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
-import java.util.stream.IntStream;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Scatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.tidelock.engine.end;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

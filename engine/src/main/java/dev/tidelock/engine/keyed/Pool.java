@@ -1,21 +1,21 @@
 package dev.tidelock.engine.keyed;
 
-import java.util.List;
-import dev.tidelock.engine.store.Effect;
-import dev.tidelock.automaton.match.KnownMisfits;
-import com.google.protobuf.ByteString;
 import static dev.tidelock.model.Primitive.Pool.ADD;
 import static dev.tidelock.model.Primitive.Pool.REMOVE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.automaton.match.KnownMisfits;
 import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;

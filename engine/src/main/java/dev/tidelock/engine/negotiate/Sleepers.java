@@ -166,7 +166,8 @@ final class Sleepers implements Dormitory.Host {
                 .filter(item -> seen == null || seen.stillHas(item.end(), item.choice(), item.held()))
                 .forEach(item -> waiters.put(new Waiter(lane(seen, item.end(), item.choice()), item.held()), item));
         context.count(Counter.SLEEPS, waiters.size());
-        stuck.forEach(item -> item.lacks().forEach(lack -> context.count(Counter.MISFITS, Math.max(0, lack.misfits()))));
+        stuck.forEach(item ->
+                item.lacks().forEach(lack -> context.count(Counter.MISFITS, Math.max(0, lack.misfits()))));
         waiters.forEach((waiter, item) -> dormitory().putToSleep(waiter, item.lacks(), patience));
         return true;
     }

@@ -209,7 +209,11 @@ public final class CommittedState implements ShardState {
     @Override
     public Engine rehearse(long nowNanos, Predicate<PartId> halted) {
         return new Leader(
-                store.copyOfLatest(REHEARSED_PARTS), store.skippedTerms() + 1, nowNanos, PartMemory.WITHOUT_EXCESS, halted);
+                store.copyOfLatest(REHEARSED_PARTS),
+                store.skippedTerms() + 1,
+                nowNanos,
+                PartMemory.WITHOUT_EXCESS,
+                halted);
     }
 
     @Override

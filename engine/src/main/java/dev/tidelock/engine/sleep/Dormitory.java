@@ -1,7 +1,5 @@
 package dev.tidelock.engine.sleep;
 
-import dev.tidelock.model.Value;
-import dev.tidelock.engine.end.OwnEnd;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -13,7 +11,9 @@ import dev.tidelock.automaton.cel.Fit;
 import dev.tidelock.automaton.match.Stuck;
 import dev.tidelock.automaton.match.Wish;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Waiter;
+import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

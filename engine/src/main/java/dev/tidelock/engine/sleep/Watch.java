@@ -1,7 +1,7 @@
 package dev.tidelock.engine.sleep;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
+
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.cel.ExpressionException;
@@ -10,6 +10,7 @@ import dev.tidelock.automaton.match.LevelTree;
 import dev.tidelock.automaton.match.Stuck;
 import dev.tidelock.automaton.match.Wish;
 import dev.tidelock.model.Value;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sleepers of one source that have the same lack, by age. Those with a wish are indexed by it, so a new item finds its own. */
@@ -27,7 +28,8 @@ final class Watch {
             Sleeper sleeper,
             long key,
             long rank,
-            @Nullable Wish wish, boolean fitsNone) {}
+            @Nullable Wish wish,
+            boolean fitsNone) {}
 
     /** Goes through the sleepers that something may concern, oldest first. */
     final class Cursor {

@@ -1,15 +1,15 @@
 package dev.tidelock.engine.store;
 
-import java.util.stream.LongStream;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.model.Value;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One key's items among the {@link KeyQueues}: first its extents, and then the loose ones. It is never empty between two records, once its part has arrived. */
@@ -137,7 +137,8 @@ public final class KeyQueue {
             out.accept(new Effect.AddExtent(face, id, extent.end, extent.count, extent.bytes, extent.tag));
         }
         for (int place = 0; place < looseCount(); place++) {
-            out.accept(new Effect.Enqueue(face, id, loose(place).tag(), loose(place).item()));
+            out.accept(new Effect.Enqueue(
+                    face, id, loose(place).tag(), loose(place).item()));
         }
     }
 

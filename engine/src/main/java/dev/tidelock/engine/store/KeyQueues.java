@@ -1,18 +1,18 @@
 package dev.tidelock.engine.store;
 
-import java.util.Comparator;
-import java.io.IOException;
-import dev.tidelock.engine.SpillSpace;
-import com.google.common.collect.PeekingIterator;
-import com.google.common.collect.Iterators;
-import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.store.KeyQueue.Entry;
 import dev.tidelock.engine.store.KeyQueue.Extent;
 import dev.tidelock.model.Value;
+import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -131,8 +131,8 @@ public final class KeyQueues {
             byId.values().forEach(queue -> queue.describe(face, out));
             return;
         }
-        PeekingIterator<KeyQueue> inHeap = Iterators.peekingIterator(
-                byId.values().stream().sorted(BY_ID).iterator());
+        PeekingIterator<KeyQueue> inHeap =
+                Iterators.peekingIterator(byId.values().stream().sorted(BY_ID).iterator());
         shelved.stream().forEachOrdered(row -> {
             while (inHeap.hasNext() && inHeap.peek().id < row.id) {
                 inHeap.next().describe(face, out);

@@ -1,18 +1,18 @@
 package dev.tidelock.engine.store;
 
-import java.io.IOException;
-import dev.tidelock.engine.SpillSpace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -220,7 +220,10 @@ public final class KeyedStore {
 
     /** With its queues by key, and a log's cursors. */
     public long rowHeapBytes() {
-        return rowHeapBytes + (misfits == null ? 0 : misfits.digests().size()) + queues.heapBytes() + (log == null ? 0 : log.heapBytes());
+        return rowHeapBytes
+                + (misfits == null ? 0 : misfits.digests().size())
+                + queues.heapBytes()
+                + (log == null ? 0 : log.heapBytes());
     }
 
     /**

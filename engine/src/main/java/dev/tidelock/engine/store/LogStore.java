@@ -1,21 +1,21 @@
 package dev.tidelock.engine.store;
 
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.io.IOException;
-import dev.tidelock.engine.SpillSpace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Value;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,8 @@ public final class LogStore {
 
     void apply(Effect.OnLog effect) {
         switch (effect) {
-            case Effect.Subscribe cursor -> heapBytes += weight(cursor) - weightOfGone(cursors.put(cursor.client(), cursor));
+            case Effect.Subscribe cursor ->
+                heapBytes += weight(cursor) - weightOfGone(cursors.put(cursor.client(), cursor));
             case Effect.Advance(int face, String client, long offset) ->
                 cursors.put(client, cursor(client).at(face, offset));
             case Effect.SubscribedAt known ->
@@ -174,7 +175,9 @@ public final class LogStore {
     }
 
     private static long weight(Effect.Subscribe cursor) {
-        return SUBSCRIBER_BYTES + 2L * cursor.client().length() + filterBytes(cursor.where().length());
+        return SUBSCRIBER_BYTES
+                + 2L * cursor.client().length()
+                + filterBytes(cursor.where().length());
     }
 
     private static long filterBytes(int characters) {

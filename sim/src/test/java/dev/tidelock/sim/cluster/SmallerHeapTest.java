@@ -1,9 +1,9 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.engine.Opening;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.Seek;
 import dev.tidelock.engine.SpillSpace;

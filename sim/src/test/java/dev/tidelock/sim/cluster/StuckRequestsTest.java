@@ -1,13 +1,13 @@
 package dev.tidelock.sim.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.model.Value;
+import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bag with very many requests that nothing fits. */
 class StuckRequestsTest {
@@ -56,6 +56,7 @@ class StuckRequestsTest {
     @ValueSource(booleans = {true, false})
     void aNewLeaderTestsNoPairAgainAndMissesNoNewResource(boolean resourcesFirst) throws IOException {
         Lockstep cluster = withTestedPairs(resourcesFirst);
+        assertThat(cluster.count("misfits")).isPositive();
         var _ = cluster.restart(0);
         cluster.run(100);
         assertThat(cluster.count("sleeps")).isEqualTo(300);

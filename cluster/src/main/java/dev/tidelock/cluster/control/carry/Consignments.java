@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.control.carry;
 
-import dev.tidelock.engine.Stake;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -18,6 +17,7 @@ import dev.tidelock.cluster.shard.order.Orders.Consignment;
 import dev.tidelock.cluster.shard.query.PartPorts;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Stake;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
