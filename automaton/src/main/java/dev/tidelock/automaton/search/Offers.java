@@ -9,6 +9,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,7 +156,11 @@ final class Offers {
     /** For a source that has no further item. See {@link Stuck.Lack#misfits}. */
     int misfits(int source, @Nullable Wish wish) {
         Lookup lookup = wish != null && wish.ofPool() && circuit.isPool(source) ? lookups[source] : null;
-        return lookup != null && ranges == null && lookup.isOver && lookup.found.isEmpty() && wish.equals(lookup.wish)
+        return lookup != null
+                        && ranges == null
+                        && lookup.isOver
+                        && lookup.found.isEmpty()
+                        && Objects.equals(wish, lookup.wish)
                 ? lookup.tested
                 : Stuck.Lack.SOME_FIT;
     }

@@ -134,8 +134,8 @@ public final class KeyQueues {
         PeekingIterator<KeyQueue> inHeap =
                 Iterators.peekingIterator(byId.values().stream().sorted(BY_ID).iterator());
         shelved.stream().forEachOrdered(row -> {
-            while (inHeap.hasNext() && inHeap.peek().id < row.id) {
-                inHeap.next().describe(face, out);
+            while (inHeap.hasNext() && requireNonNull(inHeap.peek()).id < row.id) {
+                requireNonNull(inHeap.next()).describe(face, out);
             }
             KeyQueue.describe(row, face, out);
         });
