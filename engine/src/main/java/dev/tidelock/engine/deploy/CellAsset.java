@@ -8,10 +8,12 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import com.google.common.collect.Iterables;
+import dev.tidelock.engine.store.PartStore;
 import java.util.List;
 
 /** A cell's content. */
-record CellAsset(EndStore stored) implements Asset {
+record CellAsset(PartStore part, EndStore stored) implements Asset {
     @Override
     public Stock stock() {
         Value content = stored.content();
@@ -35,6 +37,7 @@ record CellAsset(EndStore stored) implements Asset {
 
     @Override
     public Iterable<Effect> handOn(Move move, Portion portion) {
-        return List.of(EndStore.filling(move.end(), stored.content(), stored.contentStep()));
+        return Iterables.concat(
+List.of(EndStore.filling(move.end(), stored.content(), stored.contentStep())), BlockedItems.handOn(part, stored, move.end(), _ -> true, index -> index));
     }
 }

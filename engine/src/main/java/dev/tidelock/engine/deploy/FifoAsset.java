@@ -13,11 +13,12 @@ import dev.tidelock.engine.store.Items;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import dev.tidelock.engine.store.PartStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The items of a buffer without keys, or of one half of a split one. */
-record FifoAsset(EndStore stored) implements Asset {
+record FifoAsset(PartStore part, EndStore stored) implements Asset {
     @Override
     public Stock stock() {
         Items items = stored.items();
@@ -57,6 +58,8 @@ record FifoAsset(EndStore stored) implements Asset {
         return Iterables.concat(
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
                 items.describe(move.end(), first, first + move.count()),
+                BlockedItems.handOn(
+ part, stored, move.end(), index -> index == first && move.count() > 0 && move.total() != Move.LATER, _ -> -move.total()),
                 move.letter() == null ? List.of() : List.of(new Effect.Append(move.end(), open(move.letter()))));
     }
 

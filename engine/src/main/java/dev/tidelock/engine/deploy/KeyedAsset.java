@@ -14,12 +14,14 @@ import dev.tidelock.engine.store.LogStore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
+import com.google.common.collect.Iterables;
+import dev.tidelock.engine.store.PartStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A keyed buffer, which goes to its heir whole or without any item. Each kind answers in switches that have no default. */
-record KeyedAsset(KeyedStore keyed) implements Asset {
+record KeyedAsset(PartStore part, KeyedStore keyed) implements Asset {
     /** Its items leave in no fixed order, so all count as ones that the deployment may have begun with. */
     @Override
     public Stock stock() {
@@ -61,7 +63,7 @@ record KeyedAsset(KeyedStore keyed) implements Asset {
     public Iterable<Effect> handOn(Move move, Portion portion) {
         int face = move.end();
         if (move.count() > 0 || keyed.held() == 0) {
-            return keyed.describeFor(face);
+            return Iterables.concat(keyed.describeFor(face), blockedItems(face));
         }
         return switch (keyed.definition) {
             case Primitive.Log _ -> emptiedLog(face, requireNonNull(keyed.log));
@@ -69,6 +71,14 @@ record KeyedAsset(KeyedStore keyed) implements Asset {
             case Primitive.Delay _, Primitive.Join _, Primitive.Mailbox _, Primitive.Bag _, Primitive.Pool _ ->
                 List.of();
         };
+    }
+
+    private List<Effect> blockedItems(int face) {
+        return IntStream.range(keyed.inputs(), keyed.outer.size() - 1)
+                .mapToObj(output -> BlockedItems.handOn(
+                        part, keyed.outer.get(output), KeyedStore.queueAt(face, output), _ -> true, index -> index))
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Its offsets go on, and the subscribers that it holds items for move to the end. */

@@ -64,7 +64,7 @@ public final class Stocks {
             }
         }
         if (!ended) {
-            part.keyed().forEach(buffer -> assets.add(new KeyedAsset(buffer)));
+            part.keyed().forEach(buffer -> assets.add(new KeyedAsset(part, buffer)));
         }
         part.orphans().forEach(orphan -> assets.add(new OrphanAsset(orphan)));
         if (part.hasHistory()) {
@@ -77,8 +77,8 @@ public final class Stocks {
         KeyedStore keyed = stored.keyed();
         return switch (stored.end().kind()) {
             case PUT, TAKE -> new PortAsset(stored, part.timeNanos());
-            case PUSH, POP -> keyed == null ? new FifoAsset(stored) : new KeyedAsset(keyed);
-            case CELL -> new CellAsset(stored);
+            case PUSH, POP -> keyed == null ? new FifoAsset(part, stored) : new KeyedAsset(part, keyed);
+            case CELL -> new CellAsset(part, stored);
         };
     }
 

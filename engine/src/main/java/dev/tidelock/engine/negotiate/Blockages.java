@@ -17,15 +17,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Step.Blockage}s that a view's searches have met. Each stands until one of its items has left, or a like step has fired with
- * them all. None is logged: a new leader's search meets it again.
+ * them all. A new leader's search meets them again, apart from those that are {@linkplain SavedBlockages saved}.
  */
 final class Blockages {
     /** An end's item. A buffer's has that number. */
-    private record Item(LiveEnd end, long index, long fingerprint, Rack.@Nullable Held held) {
+    record Item(LiveEnd end, long index, long fingerprint, Rack.@Nullable Held held) {
+        /** Makes it the one that an operator sets aside. */
+        void suspect() {
+            if (held != null) {
+                requireNonNull(end.rackLane()).suspect(held);
+            }
+        }
+
         boolean stays() {
             if (held != null) {
                 return requireNonNull(end.rackLane()).rack().contains(held);
@@ -39,7 +47,7 @@ final class Blockages {
         }
     }
 
-    private record Note(List<Item> items, boolean refusedPut, Step.Fault fault) {
+    record Note(List<Item> items, boolean refusedPut, Step.Fault fault) {
         boolean stands() {
             return items.stream().allMatch(Item::stays);
         }
@@ -47,6 +55,12 @@ final class Blockages {
 
     /** By their ends. */
     private final Map<List<Integer>, Note> notes = new LinkedHashMap<>(0);
+
+    private final SavedBlockages saved;
+
+    Blockages(SavedBlockages saved) {
+        this.saved = saved;
+    }
 
     /** Takes in what a search of those ends has met. They may be a stale copy of the view's. */
     void collect(View view, Ends searched, Step step) {
@@ -65,9 +79,10 @@ final class Blockages {
             Note note = new Note(items, met.refusedPut(), met.fault());
             if (note.stands()) {
                 notes.put(met.ends(), note);
-                met.picks()
-                        .forEach((end, held) ->
-                                requireNonNull(view.end(end).rackLane()).suspect(held));
+                items.forEach(Item::suspect);
+                if (note.refusedPut()) {
+                    saved.save(note);
+                }
                 items.getFirst().end().region.part.noteNews();
             }
         }
@@ -75,25 +90,27 @@ final class Blockages {
 
     /** The step is about to fire. A cell's item stays when it is read, so only this shows that it suits some puts. */
     void noteStep(View view, Step step) {
-        if (notes.isEmpty() || step.refusal() != null) {
+        if ((notes.isEmpty() && saved.isEmpty()) || step.refusal() != null) {
             return;
         }
         Set<Integer> used = IntStream.range(0, step.uses()).mapToObj(step::end).collect(Collectors.toSet());
         boolean hasPut = used.stream().anyMatch(end -> view.end(end).kind() == End.Kind.PUT);
         notes.entrySet().removeIf(note -> hasPut && note.getValue().refusedPut() && used.containsAll(note.getKey()));
+        saved.noteStep(view, hasPut ? used.stream().map(view::end).collect(Collectors.toSet()) : Set.of());
     }
 
-    List<PartReport.Blockage> standing() {
+    Stream<PartReport.Blockage> standing() {
         notes.values().removeIf(note -> !note.stands());
         return notes.values().stream()
-                .map(note -> new PartReport.Blockage(
-                        note.items().getFirst().end().region.id,
-                        note.items().stream()
-                                .map(item -> item.end().definition.name())
-                                .toList(),
-                        note.fault().expression(),
-                        note.fault().error(),
-                        note.refusedPut()))
-                .toList();
+                .map(note -> report(note.items(), note.fault().expression(), note.fault().error(), note.refusedPut()));
+    }
+
+    static PartReport.Blockage report(List<Item> items, String expression, String error, boolean refusedPut) {
+        return new PartReport.Blockage(
+                items.getFirst().end().region.id,
+                items.stream().map(item -> item.end().definition.name()).toList(),
+                expression,
+                error,
+                refusedPut);
     }
 }

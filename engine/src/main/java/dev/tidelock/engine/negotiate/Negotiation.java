@@ -9,7 +9,10 @@ import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.Neighbourhood;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -204,7 +207,12 @@ public final class Negotiation {
 
     /** Those that the searches here have met, and whose items are still where they were. */
     public List<PartReport.Blockage> blockages() {
-        return view == null ? List.of() : view.blockages.standing();
+        Set<List<String>> holders = new HashSet<>();
+        return Stream.concat(
+                        view == null ? Stream.empty() : view.blockages.standing(),
+                        new SavedBlockages(region).standing(view))
+                .filter(blockage -> holders.add(blockage.holders()))
+                .toList();
     }
 
     public void report(LiveEnd end) {

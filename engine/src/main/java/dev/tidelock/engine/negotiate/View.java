@@ -28,7 +28,7 @@ final class View implements Ends {
     final Attempts attempts;
     final Survey survey;
     final Waits waits;
-    final Blockages blockages = new Blockages();
+    final Blockages blockages;
     final Sleepers sleepers;
 
     final List<LiveEnd> bufferEnds;
@@ -48,6 +48,7 @@ final class View implements Ends {
         List<Piece> pieces = List.copyOf(negotiation.mirrors.pieces());
         this.negotiation = negotiation;
         this.self = region.part.self;
+        this.blockages = new Blockages(new SavedBlockages(region));
 
         this.ends = pieces.stream().flatMap(piece -> piece.ends.stream()).toArray(LiveEnd[]::new);
         for (int index = 0; index < ends.length; index++) {

@@ -504,6 +504,24 @@ public sealed interface Effect {
     record PeerRecovery(int end, long recovery) implements Effect {}
 
     /**
+     * A put was refused in a step with those stored items, in the fragment of that end. It replaces the one with the same end and names.
+     * Only from level 4 on.
+     *
+     * @param error empty if it has ended
+     */
+    record Blockage(int end, List<Holder> holders, String expression, String error) implements Effect {
+        /**
+         * @param name of a reading end or a cell, which may be in another part. Empty for {@link Blockage#end} itself.
+         * @param index the item's in its queue, or its row's id
+         */
+        public record Holder(String name, long index, long fingerprint) {}
+
+        public Blockage ended() {
+            return new Blockage(end, holders, "", "");
+        }
+    }
+
+    /**
      * A share of a round is held until its decision. {@code route} leads from the coordinator to this shard. It is written
      * again if it binds a take that came late.
      */

@@ -123,6 +123,7 @@ public final class Format {
     // From level 4 on.
     static final int SEAL_SHARED = 212;
     static final int MISFITS = 213;
+    static final int BLOCKAGE = 228;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

@@ -305,7 +305,8 @@ public final class KeyedStore {
         return new Effect.Restart(queueAt(face, 0), outer.getFirst().items().end());
     }
 
-    private static int queueAt(int face, int queue) {
+    /** Stands for that end of the buffer with that face in another deployment. */
+    public static int queueAt(int face, int queue) {
         return -1 - (face * QUEUES_LIMIT + queue);
     }
 

@@ -47,6 +47,7 @@ public final class PartStore {
     private final Map<Integer, Effect.Locate> locations = new LinkedHashMap<>(0);
     private final Map<Integer, Effect.Revision> revisions = new TreeMap<>();
     private final Map<Integer, Long> peerRecoveries = new TreeMap<>();
+    private final Map<List<Object>, Effect.Blockage> blockages = new LinkedHashMap<>(0);
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private final Sharing ofItems = new Sharing();
     private final Sharing ofOutcomes = new Sharing();
@@ -186,6 +187,11 @@ public final class PartStore {
 
     public Effect.Revision revision(int neighbour) {
         return revisions.getOrDefault(neighbour, new Effect.Revision(neighbour, 0, 0, 0));
+    }
+
+    /** Some may be of items that have left. */
+    public Collection<Effect.Blockage> blockages() {
+        return blockages.values();
     }
 
     /** See {@link Effect.PeerRecovery}. */
@@ -349,6 +355,10 @@ public final class PartStore {
             case Effect.Credit credit -> ends.get(credit.end()).setCredit(credit);
             case Effect.Revision revision -> revisions.put(revision.neighbour(), revision);
             case Effect.PeerRecovery peer -> peerRecoveries.put(peer.end(), peer.recovery());
+            case Effect.Blockage blockage ->
+                blockages.compute(
+                        List.of(blockage.end(), blockage.holders().stream().map(Effect.Blockage.Holder::name).toList()),
+                        (_, _) -> blockage.error().isEmpty() ? null : blockage);
             case Effect.Prepare prepare -> {
                 if (prepared.put(prepare.round(), prepare) == null) {
                     marks.put(Coordinator.of(prepare.round()), prepare.round());
@@ -483,6 +493,7 @@ public final class PartStore {
         }
         peerRecoveries.forEach((end, recovery) -> out.accept(new Effect.PeerRecovery(end, recovery)));
         revisions.values().forEach(out);
+        blockages().forEach(out);
         orphans.forEach(out);
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));

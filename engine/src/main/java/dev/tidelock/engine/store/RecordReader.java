@@ -188,6 +188,12 @@ public final class RecordReader {
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
             case Format.REVISION -> new Effect.Revision(small(), number(), number(), number());
             case Format.PEER_RECOVERY -> new Effect.PeerRecovery(end(), number());
+            case Format.BLOCKAGE ->
+                new Effect.Blockage(
+                        end(),
+                        list(() -> new Effect.Blockage.Holder(in.readString(), number(), number())),
+                        in.readString(),
+                        in.readString());
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
             case Format.RESOLVE -> new Effect.Resolve(round(), small());
             case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));

@@ -260,6 +260,15 @@ public final class RecordWriter {
                         revision.theirs(),
                         revision.theirRecovery());
             case Effect.PeerRecovery peer -> numbers(Format.PEER_RECOVERY, peer.end(), peer.recovery());
+            case Effect.Blockage blockage -> {
+                numbers(Format.BLOCKAGE, blockage.end(), blockage.holders().size());
+                for (Effect.Blockage.Holder holder : blockage.holders()) {
+                    out.writeStringNoTag(holder.name());
+                    numbers(holder.index(), holder.fingerprint());
+                }
+                out.writeStringNoTag(blockage.expression());
+                out.writeStringNoTag(blockage.error());
+            }
             case Effect.Prepare prepare -> prepare(prepare);
             case Effect.Resolve resolve -> {
                 round(Format.RESOLVE, resolve.round());

@@ -9,7 +9,6 @@ import static dev.tidelock.sim.cluster.Booking.DOUBLED_TOTAL;
 import static dev.tidelock.sim.cluster.Booking.binop;
 import static dev.tidelock.sim.cluster.Booking.value;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.tidelock.engine.FirstItem;
@@ -55,21 +54,43 @@ class SetAsideTest {
         assertThat(booking.booked.taken).containsExactly(json("5"));
     }
 
-    /** The first part is expected to fail, as the known issues say. No put is refused while nothing is reported. */
-    @Test
-    void aBlockageThatOnlyPutsHaveShownOutlastsAFailoverOrComesBackWithTheNext() throws IOException {
-        Booking booking = new Booking("sync(request, a) fifo<9>(free, b) " + binop("a + b"));
+    @ParameterizedTest
+    @MethodSource("dev.tidelock.sim.cluster.BlameTest#pools")
+    void aBlockageThatOnlyPutsHaveShownOutlastsFailovers(String pool, String placement) throws IOException {
+        Booking booking = new Booking("sync(request, a) " + pool + " " + binop("a + b"), placement);
         booking.free("'x'");
         booking.request("1", 1);
-        booking.cluster.restart(0);
         booking.cluster.run(100);
-        assertThatThrownBy(() -> assertThat(booking.holders.blocked()).hasSize(1))
-                .isInstanceOf(AssertionError.class);
+        for (int shard : List.copyOf(booking.cluster.shards())) {
+            booking.cluster.restart(shard);
+            booking.cluster.run(500);
+            assertThat(booking.holders.blocked()).hasSize(1);
+        }
 
-        booking.cluster.open("booked", "another").take();
-        booking.cluster.open("request", "another").put(value("1"));
+        assertThat(booking.holders.setFirstAside(booking.holders.blocked().getFirst()))
+                .isEqualTo(SET_ASIDE);
         booking.cluster.run(100);
-        assertThat(booking.holders.blocked()).hasSize(1);
+        assertThat(booking.holders.blocked()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fifo<9>(free, b)", "bag<9>(free, b)", "delay<\"1ms\", 9>(free, b)", "variable(free, b)"})
+    void andAChangeThatKeepsItsExpression(String holder) {
+        String body = "(free, request, booked) { sync(request, a) " + holder + " %s fifo<%d>(c, booked) }";
+        Lockstep cluster = new Lockstep(body.formatted(binop("a + b"), 9), "");
+        cluster.open("free").put(value("'x'"));
+        cluster.run(50);
+        cluster.open("request").put(value("1"));
+        cluster.run(50);
+        for (int places : List.of(10, 11)) {
+            cluster.change(body.formatted(binop("a + b"), places), "").finish();
+            cluster.run(100);
+            assertThat(new Holders(cluster).blocked()).hasSize(1);
+        }
+
+        cluster.open("request", "suiting").put(value("'y'"));
+        cluster.run(100);
+        assertThat(new Holders(cluster).blocked()).isEmpty();
     }
 
     @Test

@@ -16,6 +16,7 @@ import dev.tidelock.cluster.shard.host.PartSample;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.net.Bugs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -251,7 +252,7 @@ public final class Gauges {
                 false,
                 labels,
                 buffers.fullness()));
-        buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog));
+        buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog, mayHaveWaitingPut(deployment, parts)));
         parts.forEach(part -> part.ends().forEach(end -> addLog(all, name, end)));
         all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
         all.add(gauge(
@@ -309,7 +310,14 @@ public final class Gauges {
                 });
     }
 
-    private static void addBacklog(List<Reading> all, String connector, BufferBacklog backlog) {
+    /** Of the writers at another server's shards nothing is known here. */
+    private static boolean mayHaveWaitingPut(Deployment deployment, List<PartReport> parts) {
+        long putPorts = deployment.layout().ports().values().stream().filter(port -> port.operation() == Operation.PUT).count();
+        return sum(parts, End.Kind.PUT::equals, PartReport.EndReport::waiting) > 0
+                || sum(parts, End.Kind.PUT::equals, _ -> 1) < putPorts;
+    }
+
+    private static void addBacklog(List<Reading> all, String connector, BufferBacklog backlog, boolean mayHaveWriter) {
         Map<String, String> labels = Map.of("connector", connector, "buffer", backlog.buffer());
         all.add(gauge("backlog_items", "Items in a backlog here", labels, backlog.items()));
         all.add(gauge("backlog_bytes", "Bytes of a backlog's items", labels, backlog.bytes()));
@@ -326,7 +334,9 @@ public final class Gauges {
                     labels,
                     backlog.growthPerSecond()));
         }
-        if (backlog.limit() != null) {
+        // Items that are not ready to leave may fill all places by design, as the permits of a rate limit do.
+        boolean isAtRest = backlog.limit() == BufferBacklog.Limit.PLACES && backlog.oldestMs() == 0 && !mayHaveWriter;
+        if (backlog.limit() != null && !isAtRest) {
             var named = Map.of(
                     "connector",
                     connector,
