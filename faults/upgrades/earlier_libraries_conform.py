@@ -11,9 +11,6 @@ from pathlib import Path
 
 from harness.cluster import TIDELOCK, Verdict, options, require, run, say
 
-# Each has its row in the changelog's steps for an upgrade.
-CHANGED = {"test_one_that_is_frozen_costs_a_job_one_try_and_works_on_later"}
-
 
 def lay_out(root: Path, old: Path) -> None:
     """That release's checkout, with this one's launcher."""
@@ -39,8 +36,8 @@ def case() -> Verdict:
     output = "".join(lines)
     ran = sum(map(int, re.findall(r"^Ran (\d+) test", output, re.M)))
     require(ran, "no test ran")
-    failed = sorted(set(re.findall(r"^(?:FAIL|ERROR): (\w+)", output, re.M)) - CHANGED)
-    return not failed, f"of {ran} tests, these failed that the changelog does not explain: {failed}"
+    failed = sorted(set(re.findall(r"^(?:FAIL|ERROR): (\w+)", output, re.M)))
+    return not failed, f"of {ran} tests, these failed: {failed}"
 
 
 run(case)

@@ -20,4 +20,5 @@ A review of the journal showed what 256 cost: when a site with more workers was 
 `ErasedWorkers` now keeps each for at least the lease, and at least an hour, since the buffer may be on another shard. After that no report counts. They take 104 bytes each, within a 32nd of the
 shard's memory and 65,536 to a port, and a change passes them on. The test is `ErasedWorkersTest`.
 
-Finite memory must forget some worker. Two runs then differ only in whether its report had arrived: putting it again doubles it in one, and dropping it runs the job again in the other. It is dropped.
+That still forgot a worker among tens of thousands of others, or after an hour of a longer lease on another shard. Its finished job then ran again. 0.6.0 called this a proven limit, but a model that
+reviewed it noted that other names are kept on disk. So in those two cases a worker now gets a row among the port's retired names. That costs under 100 bytes of disk for each killed worker, until `undeploy --forget`.

@@ -16,7 +16,8 @@ final class BlockedItems {
      * @param goes whether the item with that index goes to the heir
      * @param renumber gives its index there
      */
-    static List<Effect> handOn(PartStore part, EndStore stored, int heir, LongPredicate goes, LongUnaryOperator renumber) {
+    static List<Effect> handOn(
+            PartStore part, EndStore stored, int heir, LongPredicate goes, LongUnaryOperator renumber) {
         return part.blockages().stream()
                 .<Effect>flatMap(blockage -> blockage.holders().stream()
                         .filter(holder -> holder.name().isEmpty()

@@ -1,15 +1,15 @@
 package dev.tidelock.engine.deploy;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stake;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
-import com.google.common.collect.Iterables;
-import dev.tidelock.engine.store.PartStore;
 import java.util.List;
 
 /** A cell's content. */
@@ -38,6 +38,7 @@ record CellAsset(PartStore part, EndStore stored) implements Asset {
     @Override
     public Iterable<Effect> handOn(Move move, Portion portion) {
         return Iterables.concat(
-List.of(EndStore.filling(move.end(), stored.content(), stored.contentStep())), BlockedItems.handOn(part, stored, move.end(), _ -> true, index -> index));
+                List.of(EndStore.filling(move.end(), stored.content(), stored.contentStep())),
+                BlockedItems.handOn(part, stored, move.end(), _ -> true, index -> index));
     }
 }

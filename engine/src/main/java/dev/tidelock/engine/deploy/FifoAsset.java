@@ -10,10 +10,10 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
-import dev.tidelock.engine.store.PartStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,11 @@ record FifoAsset(PartStore part, EndStore stored) implements Asset {
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
                 items.describe(move.end(), first, first + move.count()),
                 BlockedItems.handOn(
- part, stored, move.end(), index -> index == first && move.count() > 0 && move.total() != Move.LATER, _ -> -move.total()),
+                        part,
+                        stored,
+                        move.end(),
+                        index -> index == first && move.count() > 0 && move.total() != Move.LATER,
+                        _ -> -move.total()),
                 move.letter() == null ? List.of() : List.of(new Effect.Append(move.end(), open(move.letter()))));
     }
 

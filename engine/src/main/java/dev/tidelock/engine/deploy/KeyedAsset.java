@@ -2,6 +2,7 @@ package dev.tidelock.engine.deploy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stake;
@@ -11,11 +12,10 @@ import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.KeyQueue;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.LogStore;
+import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
-import com.google.common.collect.Iterables;
-import dev.tidelock.engine.store.PartStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -102,7 +102,8 @@ final class Blockages {
     Stream<PartReport.Blockage> standing() {
         notes.values().removeIf(note -> !note.stands());
         return notes.values().stream()
-                .map(note -> report(note.items(), note.fault().expression(), note.fault().error(), note.refusedPut()));
+                .map(note -> report(
+                        note.items(), note.fault().expression(), note.fault().error(), note.refusedPut()));
     }
 
     static PartReport.Blockage report(List<Item> items, String expression, String error, boolean refusedPut) {

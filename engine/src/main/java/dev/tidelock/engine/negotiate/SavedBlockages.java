@@ -119,7 +119,8 @@ final class SavedBlockages {
             LiveEnd end = ends.get(place);
             if (end.kind() == End.Kind.CELL
                     && end.piece.isOwn()
-                    && LiveEnd.fingerprint(end.content()) != saved.holders().get(place).fingerprint()) {
+                    && LiveEnd.fingerprint(end.content())
+                            != saved.holders().get(place).fingerprint()) {
                 return true;
             }
         }

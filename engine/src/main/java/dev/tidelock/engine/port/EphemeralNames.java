@@ -49,9 +49,10 @@ final class EphemeralNames {
             boolean stillGone = !lane.isConnected() && isEphemeral(lane) && !absent.containsKey(lane);
             if (stillGone && lane.part.isOpen() && lane.port.lane(lane.id) == lane && holdsNothingOfValue(lane)) {
                 if (lane.port.operation() == Operation.PUT) {
-                    lane.port.generations.noteExpiry(lane);
+                    lane.port.generations.expire(lane);
+                } else {
+                    lane.forget();
                 }
-                lane.forget();
             }
         });
     }

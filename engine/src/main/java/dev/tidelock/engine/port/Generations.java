@@ -49,10 +49,9 @@ final class Generations {
     /** Whether the session may open, given the generation {@linkplain #atOpening of} its name. If not, it has been ended. */
     boolean admit(PortSession session, String client, long current, Opening opening) {
         if (opening.resume() ? wasReplaced(client, opening.generation()) : !continues(opening, current)) {
-            Effect.Expiry expiry = stored.expiry(key(client, opening.generation()));
-            if (expiry != null) {
-                session.tell(caller -> caller.erased(expiry.nextSeq()));
-            }
+            erasedWorkers
+                    .nextSeq(client, opening.generation(), current)
+                    .ifPresent(nextSeq -> session.tell(caller -> caller.erased(nextSeq)));
             dismiss(session, current);
             return false;
         }
@@ -81,9 +80,12 @@ final class Generations {
         return stored.isEphemeral(lane.id) && isPristine(of(lane));
     }
 
-    /** The lane is about to be erased behind its session, which may come back to ask how far it had got. */
-    void noteExpiry(ClientLane lane) {
-        erasedWorkers.add(key(lane.ledger.client(), of(lane)), lane.position());
+    /** Erases a worker's lane behind its session, which may come back to ask how far it had got. */
+    void expire(ClientLane lane) {
+        long generation = of(lane);
+        long nextSeq = lane.position();
+        lane.forget();
+        erasedWorkers.add(lane.ledger.client(), generation, nextSeq);
     }
 
     boolean isPinned(ClientLane lane) {
@@ -291,7 +293,7 @@ final class Generations {
         return context.journal.newStepId(false);
     }
 
-    private static long key(String client, long generation) {
+    static long key(String client, long generation) {
         return Hashing.farmHashFingerprint64()
                 .newHasher()
                 .putLong(generation)

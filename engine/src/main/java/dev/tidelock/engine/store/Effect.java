@@ -511,6 +511,8 @@ public sealed interface Effect {
      */
     record Blockage(int end, List<Holder> holders, String expression, String error) implements Effect {
         /**
+         * One of its items.
+         *
          * @param name of a reading end or a cell, which may be in another part. Empty for {@link Blockage#end} itself.
          * @param index the item's in its queue, or its row's id
          */

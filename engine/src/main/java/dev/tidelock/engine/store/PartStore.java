@@ -357,7 +357,11 @@ public final class PartStore {
             case Effect.PeerRecovery peer -> peerRecoveries.put(peer.end(), peer.recovery());
             case Effect.Blockage blockage ->
                 blockages.compute(
-                        List.of(blockage.end(), blockage.holders().stream().map(Effect.Blockage.Holder::name).toList()),
+                        List.of(
+                                blockage.end(),
+                                blockage.holders().stream()
+                                        .map(Effect.Blockage.Holder::name)
+                                        .toList()),
                         (_, _) -> blockage.error().isEmpty() ? null : blockage);
             case Effect.Prepare prepare -> {
                 if (prepared.put(prepare.round(), prepare) == null) {

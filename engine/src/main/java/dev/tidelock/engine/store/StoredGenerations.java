@@ -17,7 +17,7 @@ public final class StoredGenerations {
     public static final int ASSURED_EXPIRIES = 256;
 
     /** The logs of release 0.4.0 drop none, so each copy must. */
-    private static final int MOST_EXPIRIES = 1 << 16;
+    public static final int MOST_EXPIRIES = 1 << 16;
 
     /** As the generation of a tombstone, it adds none, and pushes out the oldest. */
     public static final long PUSH_OUT = Opening.ANY_GENERATION;

@@ -168,7 +168,11 @@ class StoredFormatsTest {
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.ConfirmingPort(1, "work"),
                                 new Effect.LateItems(1, 5),
-                                new Effect.Blockage(1, List.of(new Effect.Blockage.Holder("a->b", -2, Long.MIN_VALUE)), "a + b", "no"),
+                                new Effect.Blockage(
+                                        1,
+                                        List.of(new Effect.Blockage.Holder("a->b", -2, Long.MIN_VALUE)),
+                                        "a + b",
+                                        "no"),
                                 new Effect.OpenQueue(1, 7, "\"k\""),
                                 new Effect.Enqueue(1, 7, -3, Samples.ORDER),
                                 new Effect.Dequeue(1, 7, 1L << 40),

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Opening;
+import dev.tidelock.model.Value;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -36,17 +37,34 @@ class ErasedWorkersTest {
         assertThat(nextSeqTold(generation)).isZero();
     }
 
-    /** The port's shard does not know that lease, so the worker is told nothing and its job runs again. */
     @Test
-    void norAfterAnHourOfALeaseOnAnotherShard() {
+    void inAFullHeap() throws IOException {
+        cluster.elect(0);
+        cluster.host(0).engine.admin().limitMemory(1 << 20, 0);
+        long generation = erase(0, 1);
+        for (int wave = 0; wave < 20; wave++) {
+            var _ = erase(1 + 100 * wave, 100);
+        }
+        long last = erase(2001, 1);
+        cluster.restart(0);
+        assertThat(nextSeqTold(generation)).isOne();
+        assertThat(nextSeqTold("w2001", last)).isOne();
+    }
+
+    @Test
+    void afterAnHourOfALeaseOnAnotherShard() {
         String far = JOBS.formatted(10)
                 .replace("1h", "3h")
                 .replace("result, out, failed) }", "r, out, failed) sync(result, r) }");
         cluster = new Lockstep(far, "in=0 work=0 r=0 out=0 failed=0 result=1");
-        long generation = erase(0, 1);
+        Service worker = new Service(cluster, "result", "w0", Service.asWorker(Opening.ANY_GENERATION));
+        worker.put(Value.json("{\"ticket\":\"0-0000000000000000\",\"value\":0}"));
+        cluster.run(100);
+        worker.session.detach();
         var _ = erase(1, 1000);
         cluster.run(3_600_000);
-        assertThat(nextSeqTold(generation)).isZero();
+        assertThat(nextSeqTold(worker.generation)).isEqualTo(2);
+        assertThat(nextSeqTold(worker.generation)).as("when it asks again").isEqualTo(2);
     }
 
     /** Returns the generation of the last. */
@@ -63,7 +81,12 @@ class ErasedWorkersTest {
     }
 
     private long nextSeqTold(long generation) {
-        Service back = new Service(cluster, "result", "w0", Service.asWorker(generation));
+        return nextSeqTold("w0", generation);
+    }
+
+    private long nextSeqTold(String name, long generation) {
+        Service back = new Service(cluster, "result", name, Service.asWorker(generation));
+        cluster.run(100);
         assertThat(back.hears()).containsExactly("FORGOTTEN");
         return back.erasedAt;
     }

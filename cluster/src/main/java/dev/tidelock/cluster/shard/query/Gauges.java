@@ -312,7 +312,9 @@ public final class Gauges {
 
     /** Of the writers at another server's shards nothing is known here. */
     private static boolean mayHaveWaitingPut(Deployment deployment, List<PartReport> parts) {
-        long putPorts = deployment.layout().ports().values().stream().filter(port -> port.operation() == Operation.PUT).count();
+        long putPorts = deployment.layout().ports().values().stream()
+                .filter(port -> port.operation() == Operation.PUT)
+                .count();
         return sum(parts, End.Kind.PUT::equals, PartReport.EndReport::waiting) > 0
                 || sum(parts, End.Kind.PUT::equals, _ -> 1) < putPorts;
     }
