@@ -178,11 +178,11 @@ export class Gathering {
     if (this.#needsTimer(nowMs)) this.#timer = setTimeout(() => this.#advance(), TICK_MS);
   }
 
-  /** A caller stays while a take could bring an item that nobody else would want, or that must come before an error. */
+  /** A caller stays while a take could bring an item that nobody else wants, or that has beaten its cancel or error. */
   #release(nowMs: number): void {
-    const takes = !this.#allAreEnding() && this.#mustStand() ? 0 : this.#liveTakes(nowMs);
+    const takes = !this.#allAreEnding() && (this.takesAhead || this.#mustStand()) ? 0 : this.#liveTakes(nowMs);
     for (const [call, word] of this.#waiting) {
-      const isFree = this.#waiting.size > takes || (this.takesAhead && !(word instanceof TidelockError));
+      const isFree = this.#waiting.size > takes || (this.takesAhead && word === TIMEOUT);
       if (word && isFree) this.#tell(call, word);
     }
   }

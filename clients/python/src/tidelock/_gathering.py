@@ -19,11 +19,20 @@ from tidelock._rounds import ROUND_SECONDS, Rounds
 from tidelock._session import Session
 from tidelock._source import Source
 from tidelock._threads import LOCK
-from tidelock._ticker import TICK_SECONDS
+from tidelock._ticker import CROWD, TICK_SECONDS, rest_after
 from tidelock._values import Completed, Refused, Unknown
 from tidelock._window import CANCELLED, GRACE_SECONDS, NEVER, Call, Word
 
 _TIMEOUT = Refused(0, "timeout")
+
+
+def _place_at_each(sources: list[Source], callers: int, now: float, overdue: float, ends_at: float) -> None:
+    for source in sources:
+        verdict_is_due = source.empty_at < overdue
+        if verdict_is_due and source.waits_past(now):
+            source.cancel(now)  # They were started for a more patient caller.
+        if callers > len(source.takes) and (room := source.room(now)) > 0:
+            source.take(min(room, callers - len(source.takes)), now if verdict_is_due else ends_at)
 
 
 class Gathering:
@@ -46,6 +55,8 @@ class Gathering:
         self._owed = dict.fromkeys(self._sources, 0)
         self._failure: TidelockError | None = None
         self._advance_due = self._timer_set = False
+        # Among hundreds of partitions, a look at them all after each answer would fill the loop.
+        self._rests_until = -NEVER
         for source in self._sources:
             source.session.on_progress = partial(self._on_progress, source)
 
@@ -83,31 +94,23 @@ class Gathering:
             source.cancel(time.monotonic())
         self._advance_soon()
 
-    def place_takes(self) -> None:
+    def place_takes(self, only: Source | None = None) -> None:
         now = time.monotonic()
         deadlines = [call.deadline for call, word in self._waiting.items() if word is None]
         overdue = max((each for each in deadlines if each <= now), default=-NEVER)
         deadline = min((each for each in deadlines if each > now), default=NEVER)
         if not deadlines:
             return
-        stands = self._must_stand()
+        stands, sources = self._must_stand(), self._sources if only is None else [only]
         if not (stands or self._takes_ahead):
-            if (spare := len(deadlines) - self._live_takes(now)) > 0:
+            if only is None and (spare := len(deadlines) - self._live_takes(now)) > 0:
                 self._rounds.place(len(deadlines), spare, now, overdue, deadline)
         elif not (self._takes_ahead or self._has_taken_ahead or self._on_surplus):
             self._reject()
         elif stands and max(deadlines) > now:
-            self._place_at_each(len(deadlines), now, -NEVER, NEVER)
+            _place_at_each(sources, len(deadlines), now, -NEVER, NEVER)
         else:
-            self._place_at_each(len(deadlines), now, overdue, deadline)
-
-    def _place_at_each(self, callers: int, now: float, overdue: float, ends_at: float) -> None:
-        for source in self._sources:
-            verdict_is_due = source.empty_at < overdue
-            if verdict_is_due and source.waits_past(now):
-                source.cancel(now)  # They were started for a more patient caller.
-            if callers > len(source.takes) and (room := source.room(now)) > 0:
-                source.take(min(room, callers - len(source.takes)), now if verdict_is_due else ends_at)
+            _place_at_each(sources, len(deadlines), now, overdue, deadline)
 
     def _must_stand(self) -> bool:
         return any(source.session.saves_requests for source in self._sources)
@@ -129,7 +132,7 @@ class Gathering:
         if source in self._owed and session.has_opened:
             if count := self._owed.pop(source):
                 source.take(count, NEVER)
-            self.place_takes()  # At once, so that a receipt which was asked for covers them.
+            self.place_takes(source)  # At once, so that a receipt which was asked for covers them.
         if session.takers.unclaimed:
             self._stocked[source] = None
             self._hand_out()
@@ -163,6 +166,10 @@ class Gathering:
             self._loop.call_soon_threadsafe(self._advance)
 
     def _advance(self) -> None:
+        if (left := self._rests_until - time.monotonic()) > 0:
+            self._loop.call_later(left, self._advance)
+            return
+        began = time.thread_time()
         with LOCK:
             self._advance_due = False
             self._hand_out()
@@ -174,15 +181,18 @@ class Gathering:
             if self._needs_timer(now) and not self._timer_set:
                 self._timer_set = True
                 self._loop.call_later(TICK_SECONDS, self._on_timer)
+        if len(self._sources) >= CROWD:
+            self._rests_until = time.monotonic() + rest_after(began)
 
     def _release(self, now: float) -> None:
-        """A caller stays while a take could bring an item that nobody else would want, or that precedes an error."""
+        """A caller stays while a take could bring an item that nobody else wants, or that beat its cancel or error."""
         ending = [(call, word) for call, word in self._waiting.items() if word is not None]
         if not ending:
             return
-        takes = 0 if len(ending) < len(self._waiting) and self._must_stand() else self._live_takes(now)
+        others_wait = len(ending) < len(self._waiting)
+        takes = 0 if others_wait and (self._takes_ahead or self._must_stand()) else self._live_takes(now)
         for call, word in ending:
-            if len(self._waiting) > takes or (self._takes_ahead and not isinstance(word, TidelockError)):
+            if len(self._waiting) > takes or (self._takes_ahead and word is _TIMEOUT):
                 self._tell(call, word)
 
     def _needs_timer(self, now: float) -> bool:
@@ -198,8 +208,9 @@ class Gathering:
         return False
 
     def _on_timer(self) -> None:
-        self._timer_set = False
-        self._advance()
+        with LOCK:
+            self._timer_set = False
+            self._advance_soon()
 
     def _judge(self, call: Call, now: float) -> None:
         """Ends a wait whose time is up, once no partition that answers has anything more to say."""

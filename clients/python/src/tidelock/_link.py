@@ -197,6 +197,8 @@ class Link:
             if stranded or _needs_new_connection(other, other is stream):
                 self._broke(other, "no answer")
         if self._search_ticks % ticks(0.075 if self._search_ticks < _EAGER_SEARCH_TICKS else 0.25) == 0:
+            if self._streams and not self._servers.ticker.grant_search():
+                return
             self._asked.clear()
             self.ask_next()
         self._search_ticks += 1

@@ -274,18 +274,17 @@ final class Gathering {
         }
     }
 
-    /** A caller stays while a take could bring an item that nobody else would want, or that must come before an error. */
+    /** A caller stays while a take could bring an item that nobody else would want, or one that has beaten its cancel or error. */
     private void release(Call call, long now) {
         Object word = ending.get(call);
         if (word == null) {
             return;
         }
         int takes;
-        if (options.takesAhead()) {
-            takes = word instanceof News.Failure ? liveTakes(now) : 0;
-        } else if (waiting.size() > ending.size() && mustStand()) {
+        boolean othersWait = waiting.size() > ending.size();
+        if (options.takesAhead() ? othersWait || word.equals(TIMEOUT) : othersWait && mustStand()) {
             takes = 0;
-        } else if (call.hearsOnce || surplus != null) {
+        } else if (call.hearsOnce || surplus != null || options.takesAhead()) {
             takes = liveTakes(now);
         } else {
             takes = sources.stream().mapToInt(source -> source.takes).sum();
