@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.FitWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.clock.ClockWatch;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.join.Adoption;
 import dev.tidelock.cluster.control.join.ForeignFolder;
@@ -190,6 +191,7 @@ final class RunningMember implements Member {
         meter = new Meter(copies, view, tally, clientLocator, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
         trends.serve(calls);
+        new ClockWatch(self.id(), view, calls).start();
         new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get(), revocations::digest)
                 .serve(calls);
         new Traces(self.id(), copies, calls).serve();

@@ -25,7 +25,7 @@ class LayersTest {
             List.of(""),
             List.of("rpc"),
             List.of("catalog"),
-            List.of("memory", "slow"),
+            List.of("clock", "memory", "slow"),
             // What each server runs. None of it knows the catalog's leader.
             List.of("shard.route", "shard.chunk"),
             List.of("shard.state"),

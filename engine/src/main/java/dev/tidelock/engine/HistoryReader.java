@@ -13,7 +13,8 @@ public interface HistoryReader {
     /**
      * A step's place in the order of its connector's history, which no move or change alters.
      *
-     * @param time the step's time of day in its upper bits, and in the others how many steps its part had recorded at that time
+     * @param time the step's time of day in its upper bits, and in the others how many steps its part had recorded at that time.
+     *     It never goes back, so after a clock that was far ahead it is later than the step's own time.
      */
     record Place(long time, long step) implements Comparable<Place> {
         public static final Place FIRST = new Place(0, 0);
@@ -34,7 +35,8 @@ public interface HistoryReader {
             return new Place(time - 1, Long.MAX_VALUE);
         }
 
-        public long epochMillis() {
+        /** The inverse of {@link #timeAt}. */
+        public static long millisOf(long time) {
             return time >> COUNT_BITS;
         }
 
@@ -47,7 +49,16 @@ public interface HistoryReader {
     /** See {@link Completion}. */
     record Operation(Completion.Kind kind, String end, String client, long seq, Value value) {}
 
-    record Step(Place place, List<Operation> operations) {}
+    record Step(Place place, long epochMillis, List<Operation> operations) {}
+
+    /** The times of day from the one to the other. */
+    record Period(long sinceMillis, long untilMillis) {
+        public static final Period ANY = new Period(0, Long.MAX_VALUE);
+
+        public boolean overlaps(long firstMillis, long lastMillis) {
+            return lastMillis >= sinceMillis && firstMillis <= untilMillis;
+        }
+    }
 
     /**
      * Asks for the first steps that meet all its conditions.
@@ -61,6 +72,7 @@ public interface HistoryReader {
     record Question(
             Place after,
             long untilTime,
+            Period period,
             @Nullable String keyFields,
             List<Object> keys,
             @Nullable Long step,

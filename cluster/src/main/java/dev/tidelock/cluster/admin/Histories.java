@@ -17,6 +17,7 @@ import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.TimesOfDay;
+import dev.tidelock.net.Levels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,7 +127,7 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
      * @param hold is told how much of the heap the page takes, before it does
      */
     History.Page page(History request, History.@Nullable Scope scope, LongConsumer hold) {
-        HistoryRequest wanted = HistoryRequest.of(request);
+        HistoryRequest wanted = HistoryRequest.of(request, catalog.get().level() >= Levels.FOURTH);
         return persist(request.connector(), () -> {
             List<Source> sources = sources(request.connector()).stream()
                     .filter(source -> scope == null || seesAnything(scope, source))

@@ -90,7 +90,7 @@ final class HistoryPage {
         Place place = held.step.place();
         return new History.Step(
                 Long.toHexString(place.step()),
-                TimesOfDay.format(place.epochMillis()),
+                TimesOfDay.format(held.step.atMillis()),
                 held.step.entries().stream()
                         .map(entry -> show(held.connector, entry, asText))
                         .toList());

@@ -73,8 +73,7 @@ public final class CommitProtocol {
         switch (notice.getKind()) {
             case VOTE -> coordinator.vote(round, route.getFirst(), notice);
             case LOOK -> participant.lookAgain(round, notice.getMayBind(), route.reversed());
-            case DECISION ->
-                participant.decided(round, notice.getPrefix(), notice.getParticipantTerm(), route.reversed());
+            case DECISION -> participant.decided(round, notice, route.reversed());
             case ACKNOWLEDGEMENT -> coordinator.acknowledge(round, route.getFirst());
             case QUESTION -> coordinator.answer(round, route.reversed());
             case RECOVERY -> coordinator.returnCopies(round, notice);

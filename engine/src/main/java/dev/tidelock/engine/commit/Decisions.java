@@ -1,5 +1,7 @@
 package dev.tidelock.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.part.Budget;
@@ -35,6 +37,9 @@ final class Decisions {
 
         /** The routes to the fragments that have not acknowledged, by their shards. */
         final Map<Integer, List<Integer>> routes = new TreeMap<>();
+
+        /** 0 if an earlier leader has decided it. */
+        long epochMillis;
 
         boolean saved;
 
@@ -88,6 +93,7 @@ final class Decisions {
             Effect.Commit commit = new Effect.Commit(round, prefix, routes);
             region.part.write(commit);
             keep(commit, itemBytes);
+            requireNonNull(kept.get(round)).epochMillis = region.part.timeOfDay.peek();
         }
     }
 
@@ -155,9 +161,11 @@ final class Decisions {
     }
 
     private void tell(RoundId round, List<Integer> route, int prefix) {
+        Kept entry = kept.get(round);
         relay.send(
                 Wire.notice(Messages.Notice.Kind.DECISION, round, route, prefix)
                         .setParticipantTerm(prefix == 0 ? earlyVotes.fenceOf(route.getLast()) : 0)
+                        .setEpochMillis(entry == null ? 0 : entry.epochMillis)
                         .build(),
                 roundComesSoon.getAsBoolean());
     }

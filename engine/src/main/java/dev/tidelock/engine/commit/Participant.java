@@ -69,6 +69,9 @@ final class Participant {
         /** The periods of asking for which it has been in doubt with no share before it. */
         int periodsAtFront;
 
+        /** When it was prepared, and then when its steps were made, as far as this leader knows. */
+        long epochMillis;
+
         /** Once the decision is known: the prefix, and the way back to the coordinator. */
         int prefix;
 
@@ -193,6 +196,7 @@ final class Participant {
 
     private void keep(Prepared share, boolean defers) {
         context.count(Counter.PREPARES);
+        share.epochMillis = region.part.timeOfDay.peek();
         save(share, defers);
         inDoubt.put(share.record.round(), share);
         ballots.notePrepared(share.record.round(), share.holds);
@@ -303,8 +307,10 @@ final class Participant {
         }
     }
 
-    /** @param fence see {@link EarlyVotes#fenceOf} */
-    void decided(RoundId round, int prefix, long fence, List<Integer> routeBack) {
+    void decided(RoundId round, Messages.Notice decision, List<Integer> routeBack) {
+        int prefix = decision.getPrefix();
+        // See EarlyVotes.fenceOf.
+        long fence = decision.getParticipantTerm();
         if (fence > region.part.self.term()) {
             region.part.noteOtherLeader(fence);
         }
@@ -325,6 +331,7 @@ final class Participant {
             }
         } else if (share.decisionRoute == null) {
             share.prefix = prefix;
+            share.epochMillis = decision.getEpochMillis() > 0 ? decision.getEpochMillis() : share.epochMillis;
             share.decisionRoute = routeBack;
             if (!tryToResolve(share)) {
                 context.count(Counter.COMMITS_OUT_OF_ORDER);
@@ -450,7 +457,7 @@ final class Participant {
         Runnable acknowledge = () -> acknowledge(round, end.prefix(), routeBack);
         boolean isDeferred = deferred.resolve(end, acknowledge);
         if (!isDeferred) {
-            region.part.write(end);
+            region.part.write(end, share.epochMillis);
         }
         int index = 0;
         for (Effect.Held held : share.record.held()) {

@@ -109,6 +109,10 @@ public final class Arrivals {
     }
 
     private void fill(PartStore part, Effect effect) {
+        if (effect instanceof Effect.TimeOfDay(long millis) && millis < part.epochMillis()) {
+            // Another of its predecessors has come further.
+            return;
+        }
         journal.write(part, effect);
         if (effect instanceof Effect.Tally tally) {
             // The time is known only in a turn.

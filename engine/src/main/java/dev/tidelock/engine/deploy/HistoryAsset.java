@@ -1,5 +1,6 @@
 package dev.tidelock.engine.deploy;
 
+import dev.tidelock.engine.HistoryReader;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stake;
@@ -24,6 +25,14 @@ record HistoryAsset(PartStore part) implements Asset {
     @Override
     public List<Stake> stakes() {
         return List.of();
+    }
+
+    /** Every heir gets it, and not only that of the blocks, so that none dates a step of an item before those that are recorded here. */
+    List<Effect> latestTime(Portion portion) {
+        long millis = part.history().blocks().stream()
+                .mapToLong(block -> HistoryReader.Place.millisOf(block.bounds().lastTime()))
+                .reduce(part.epochMillis(), Math::max);
+        return millis == 0 || portion == Portion.CLIENTS ? List.of() : List.of(new Effect.TimeOfDay(millis));
     }
 
     /** A part that has ended goes on dropping its steps, so its successor may keep them no longer. */

@@ -112,7 +112,9 @@ public final class Stocks {
             }
             runs.computeIfAbsent(move.end(), _ -> new ArrayList<>(1)).add(effects);
         }
-        return new Packing(runs.values().stream().map(Iterables::concat).toList());
+        List<Iterable<Effect>> all = new ArrayList<>(List.of(new HistoryAsset(part).latestTime(portion)));
+        runs.values().forEach(run -> all.add(Iterables.concat(run)));
+        return new Packing(all);
     }
 
     /** A shipment that begins with those effects. */

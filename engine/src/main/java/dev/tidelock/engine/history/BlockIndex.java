@@ -27,6 +27,8 @@ final class BlockIndex {
     private int count;
     private long firstTime = Long.MAX_VALUE;
     private long lastTime;
+    private long firstMillis = Long.MAX_VALUE;
+    private long lastMillis;
     private long leastStep = Long.MAX_VALUE;
     private long mostStep;
 
@@ -67,7 +69,18 @@ final class BlockIndex {
         return low < sorted.limit() && sorted.get(low) == hash;
     }
 
-    void addStep(long time, long step) {
+    /** For whole pages, with their values. */
+    void addAll(List<Value> items) {
+        PageReader.read(
+                items,
+                step -> addStep(
+                        step.place().time(), step.epochMillis(), step.place().step()));
+        items.forEach(this::addValue);
+    }
+
+    void addStep(long time, long epochMillis, long step) {
+        firstMillis = Math.min(firstMillis, epochMillis);
+        lastMillis = Math.max(lastMillis, epochMillis);
         firstTime = Math.min(firstTime, time);
         lastTime = Math.max(lastTime, time);
         if (step >>> (Store.STEP_NUMBER_BITS + 1) == shard) {
@@ -88,7 +101,7 @@ final class BlockIndex {
     }
 
     HistoryBlock.Bounds bounds() {
-        return new HistoryBlock.Bounds(firstTime, lastTime, leastStep, mostStep, fields);
+        return new HistoryBlock.Bounds(firstTime, lastTime, leastStep, mostStep, fields, firstMillis, lastMillis);
     }
 
     Value finish() {

@@ -7,7 +7,7 @@ import dev.tidelock.engine.Completion;
  * and the values of earlier ones, so both are stored once in a block. All numbers are varints.
  *
  * <pre>
- * page       = begins a block (0 or 1), time of its first step less the page before's, group...
+ * page       = flags, time of its first step less the page before's, [DATED: its steps' time of day], group...
  * group      = first step's id less the group before's (signed), count of steps, count of completions, completion...
  * completion = number of its name and flags, [name], [OTHER_SEQ: first seq], [SPACED: first step's place, stride, count], [value...]
  * name       = kind, end, client. It follows if its number is the next.
@@ -17,6 +17,11 @@ import dev.tidelock.engine.Completion;
  * Each step has the time after the one before. Without {@link #OTHER_SEQ} a name goes on with its next seq.
  */
 final class PageFormat {
+    static final int BEGINS_BLOCK = 1;
+
+    /** The places of the page's steps are far ahead of their time of day. It needs level 4. */
+    static final int DATED = 2;
+
     static final int OTHER_SEQ = 1;
 
     /** Not every step of the group has it. */

@@ -45,18 +45,22 @@ final class PageReader {
     }
 
     private void readPage(CodedInputStream in) throws IOException {
-        if (in.readBool()) {
+        int flags = in.readUInt32();
+        if ((flags & PageFormat.BEGINS_BLOCK) != 0) {
             names.clear();
             values.clear();
             pageTime = 0;
             lastStep = 0;
         }
         pageTime += in.readUInt64();
+        long dateMillis = (flags & PageFormat.DATED) == 0 ? 0 : in.readUInt64();
         for (long time = pageTime; !in.isAtEnd(); ) {
             lastStep += in.readSInt64();
             Step[] group = new Step[in.readUInt32()];
             for (int place = 0; place < group.length; place++) {
-                group[place] = new Step(new Place(time++, Effect.Run.step(lastStep, place)), new ArrayList<>(2));
+                long millis = dateMillis == 0 ? Place.millisOf(time) : dateMillis;
+                group[place] =
+                        new Step(new Place(time++, Effect.Run.step(lastStep, place)), millis, new ArrayList<>(2));
             }
             for (int left = in.readUInt32(); left > 0; left--) {
                 readCompletion(in, group);

@@ -40,13 +40,21 @@ final class PageWriter {
         return valueBytes;
     }
 
-    /** The steps of a page have consecutive times, so {@code time} counts only for its first. */
-    void add(long time, long firstStep, int count, List<Completion> completions) {
+    /**
+     * The steps of a page have consecutive times, so {@code time} counts only for its first.
+     *
+     * @param dateMillis the same for all of a page, and 0 if {@code time} tells it
+     */
+    void add(long time, long dateMillis, long firstStep, int count, List<Completion> completions) {
         try {
             if (!hasPage()) {
                 items.add(Value.NULL);
-                out.writeBoolNoTag(!isBegun);
+                out.writeUInt32NoTag(
+                        (isBegun ? 0 : PageFormat.BEGINS_BLOCK) | (dateMillis == 0 ? 0 : PageFormat.DATED));
                 out.writeUInt64NoTag(time - pageTime);
+                if (dateMillis != 0) {
+                    out.writeUInt64NoTag(dateMillis);
+                }
                 isBegun = true;
                 pageTime = time;
             }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Sealer {
     private static final long RETRY_MILLIS = 100;
     private static final int MOST_WRITES = 4;
+    private static final long LEAST_BYTES = 4 << 10;
 
     /** Loose indexes become a chunk once they are this part of a usual one. They are in the heap, and in each snapshot. */
     private static final int INDEX_SHARE = 8;
@@ -70,7 +71,12 @@ final class Sealer {
         review.schedule();
     }
 
-    /** Has all loose indexes sealed, with those of the blocks that wait. */
+    /** Less is not worth a file, whatever memory lacks. */
+    long leastBytes() {
+        return Math.min(LEAST_BYTES, part.context.disk().chunkBytes() / INDEX_SHARE);
+    }
+
+    /** Has the loose indexes sealed, with those of the blocks that wait. */
     void evictIndexes() {
         evictsIndexes = true;
         review.schedule();
@@ -78,13 +84,13 @@ final class Sealer {
 
     /** Whether a step before that time has yet to be sealed. */
     boolean hasStepBefore(long time) {
-        return drafts.stream().anyMatch(draft -> draft.bounds.firstTime() < time);
+        return drafts.stream().anyMatch(draft -> draft.bounds.beginsBefore(time));
     }
 
     /** Gives up the first blocks, as far as all their steps are before that time. Returns how many items they have. */
     int dropBefore(long time) {
         int items = 0;
-        while (!drafts.isEmpty() && drafts.element().bounds.lastTime() < time) {
+        while (!drafts.isEmpty() && drafts.element().bounds.endsBefore(time)) {
             items += drafts.remove().items;
         }
         review.schedule();
@@ -108,9 +114,11 @@ final class Sealer {
             }
             first += draft.items;
         }
-        evictsIndexes &= !drafts.isEmpty() || store.looseIndexBytes() > 0;
-        long leastBytes =
-                evictsIndexes && drafts.isEmpty() ? 0 : part.context.disk().chunkBytes() / INDEX_SHARE;
+        long leastEvicted = leastBytes() / 2;
+        evictsIndexes &= !drafts.isEmpty() || store.looseIndexBytes() > leastEvicted;
+        long leastBytes = evictsIndexes && drafts.isEmpty()
+                ? leastEvicted
+                : part.context.disk().chunkBytes() / INDEX_SHARE;
         if (!writesIndexes && store.looseIndexBytes() > leastBytes) {
             startWrite(store.looseIndexes());
         }

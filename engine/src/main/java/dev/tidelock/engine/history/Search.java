@@ -53,7 +53,11 @@ final class Search {
     Answer run(List<HistoryBlock> blocks, List<Value> tail) {
         List<HistoryBlock> inTime = blocks.stream()
                 .filter(block -> block.bounds().lastTime() >= question.after().time()
-                        && block.bounds().firstTime() <= question.untilTime())
+                        && block.bounds().firstTime() <= question.untilTime()
+                        && question.period()
+                                .overlaps(
+                                        block.bounds().firstMillis(),
+                                        block.bounds().lastMillis()))
                 .sorted(Comparator.comparingLong(block -> block.bounds().firstTime()))
                 .toList();
         for (HistoryBlock block : inTime) {
@@ -67,12 +71,11 @@ final class Search {
                 break;
             }
             if (mayMatch(block)) {
-                PageReader.read(
-                        read(block.chunk()), step -> offer(step, block.bounds().firstTime()));
+                PageReader.read(read(block.chunk()), step -> offer(step, block.bounds()));
             }
         }
         foundBytes = found.values().stream().mapToLong(Search::bytesOf).sum();
-        PageReader.read(tail, step -> offer(step, 0));
+        PageReader.read(tail, step -> offer(step, null));
         return new Answer(List.copyOf(found.values()), reached);
     }
 
@@ -113,9 +116,11 @@ final class Search {
         return disk.apply(chunk);
     }
 
-    private void offer(Step step, long trimmedBefore) {
+    private void offer(Step step, HistoryBlock.@Nullable Bounds untrimmed) {
         Place place = step.place();
-        if (place.time() < trimmedBefore
+        if ((untrimmed != null
+                        && (place.time() < untrimmed.firstTime() || step.epochMillis() < untrimmed.firstMillis()))
+                || !question.period().overlaps(step.epochMillis(), step.epochMillis())
                 || place.time() > question.untilTime()
                 || place.compareTo(question.after()) <= 0
                 || isPastReach(place)

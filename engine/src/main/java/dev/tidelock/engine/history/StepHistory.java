@@ -55,11 +55,15 @@ public final class StepHistory {
     private final List<OwnEnd> ports;
     private final Retention retention;
     private final Sealer sealer;
+    private final Joiner joiner;
     private final Weight weight;
     private final Chore endPage;
     private final List<Trim> trims = new ArrayList<>(0);
     private @Nullable OpenBlock open;
     private long nextTime;
+
+    /** The latest step's time of day if its place is far ahead of that, and otherwise 0. */
+    private long dateMillis;
 
     public StepHistory(LivePart part, List<OwnEnd> ends) {
         this.part = part;
@@ -69,6 +73,7 @@ public final class StepHistory {
         this.ports = ends.stream().filter(end -> end.kind().port()).toList();
         this.retention = new Retention(part, this::write, this::sealIfOld);
         this.sealer = new Sealer(part, retention, this::write);
+        this.joiner = new Joiner(part, retention, this::newIndex, this::blockBytes, this::write);
         this.weight = new Weight();
         this.endPage = new Chore(part.context.reporting::add, this::endPage);
         if (recording != null) {
@@ -129,42 +134,48 @@ public final class StepHistory {
     private void takeUp() {
         if (!store.tail().isEmpty()) {
             BlockIndex index = newIndex();
-            PageReader.read(
-                    store.tail(),
-                    step -> index.addStep(step.place().time(), step.place().step()));
-            store.tail().forEach(index::addValue);
+            index.addAll(store.tail());
             nextTime = index.bounds().lastTime() + 1;
             sealer.add(store.tail().size(), index);
         }
         store.blocks()
                 .forEach(block -> nextTime = Math.max(nextTime, block.bounds().lastTime() + 1));
         if (part.witness.records()) {
-            part.witness.raiseNextTime(nextTime);
+            // The items that it has been sent or handed were recorded elsewhere, by then.
+            long knownMillis = part.store.epochMillis();
+            part.witness.raiseNextTime(Math.max(nextTime, knownMillis == 0 ? 0 : Place.timeAt(knownMillis + 1)));
         }
-        part.timeOfDay.raiseTo(new Place(nextTime, 0).epochMillis());
+        part.timeOfDay.raiseTo(Place.millisOf(nextTime));
         weigh();
         if (!store.isEmpty()) {
             part.context.timers.after(0, () -> {
                 var _ = retention.nanos();
                 if (!part.isGone()) {
                     retention.watch();
+                    joiner.wake();
                 }
             });
         }
     }
 
     private void record(long firstStep, int count, List<Completion> completions) {
-        long time = Math.max(part.witness.nextTime(), Place.timeAt(part.timeOfDay.use()));
-        if (time != nextTime) {
+        long nowMillis = part.timeOfDay.use();
+        long time = Math.max(part.witness.nextTime(), Place.timeAt(nowMillis));
+        long placeMillis = Place.millisOf(time);
+        boolean isDated = placeMillis > nowMillis && (dateMillis != 0 || part.timeOfDay.isFarAhead(placeMillis));
+        if (time != nextTime || dateMillis != (isDated ? nowMillis : 0)) {
             endPage();
         }
+        dateMillis = isDated ? nowMillis : 0;
         OpenBlock block = open == null ? new OpenBlock() : open;
         open = block;
-        block.pages.add(time, firstStep, count, completions);
+        block.pages.add(time, dateMillis, firstStep, count, completions);
         // The steps between these have their ids from the same shard, which is this one unless there is only one.
-        block.index.addStep(time, firstStep);
+        block.index.addStep(time, isDated ? nowMillis : placeMillis, firstStep);
         if (count > 1) {
-            block.index.addStep(time + count - 1, Effect.Run.step(firstStep, count - 1));
+            long lastTime = time + count - 1;
+            block.index.addStep(
+                    lastTime, isDated ? nowMillis : Place.millisOf(lastTime), Effect.Run.step(firstStep, count - 1));
         }
         nextTime = time + count;
         part.witness.raiseNextTime(nextTime);
@@ -190,6 +201,7 @@ public final class StepHistory {
             endBlock();
         }
         finishTrims();
+        joiner.wake();
     }
 
     private void endBlock() {
@@ -224,6 +236,7 @@ public final class StepHistory {
             retention.watch();
         } else if (effect instanceof Effect.SealSteps) {
             finishTrims();
+            joiner.wake();
         }
     }
 
@@ -260,7 +273,11 @@ public final class StepHistory {
         /** It can always take one more page, since the steps that it would hold back may be those that free memory. */
         @Override
         protected boolean hasRoom() {
-            return heapBytes() == 0 || (super.hasRoom() && heapBytes() <= MOST_LOOSE_BYTES);
+            return heapBytes() == 0 || isSmall() || (super.hasRoom() && heapBytes() <= MOST_LOOSE_BYTES);
+        }
+
+        private boolean isSmall() {
+            return heapBytes() < sealer.leastBytes();
         }
 
         @Override
@@ -270,6 +287,9 @@ public final class StepHistory {
 
         @Override
         public long evict() {
+            if (isSmall()) {
+                return 0;
+            }
             endBlock();
             sealer.evictIndexes();
             return heapBytes();

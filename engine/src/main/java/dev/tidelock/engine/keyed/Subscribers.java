@@ -321,7 +321,7 @@ final class Subscribers implements Dispenser, Cursors {
 
     @Override
     public Search search(String client, Seek seek) {
-        Search search = new LogSearch(items, store, reader, seek);
+        Search search = new LogSearch(items, store, reader, part.timeOfDay, seek);
         return again -> {
             Subscriber known = byName.get(client);
             String closed = known == null

@@ -7,6 +7,7 @@ import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.turn.Chain;
@@ -69,6 +70,7 @@ public final class LivePart {
 
     private final Set<Chore> resting = new LinkedHashSet<>();
     private final Chore rest;
+    final List<KeyedStore> logs;
     private final boolean hasLog;
     private @Nullable Consumer<Effect> tap;
     private @Nullable SharedTakes sharedTakes;
@@ -96,7 +98,8 @@ public final class LivePart {
                 .count();
         this.tracers = new Tracers(store.location().origin(), store.steps());
         this.witness = new Witness(tracers);
-        this.hasLog = store.keyed().stream().anyMatch(buffer -> buffer.log != null);
+        this.logs = store.keyed().stream().filter(buffer -> buffer.log != null).toList();
+        this.hasLog = !logs.isEmpty();
         this.partLocations = new PartLocations(store);
         this.clock = new LogicalClock(this);
         this.timeOfDay = new TimeOfDay(this);
@@ -164,12 +167,31 @@ public final class LivePart {
     }
 
     public void write(Effect effect) {
-        checkState(!removed, "%s changes a part that is gone", effect);
-        if (hasLog
-                && (effect instanceof Effect.Use || effect instanceof Effect.Run || effect instanceof Effect.Resolve)) {
+        if ((hasLog || timeOfDay.isOwedToLog()) && mayBringItem(effect)) {
             // Each copy dates a log's item as it applies the step.
             var _ = timeOfDay.use();
         }
+        writeAsDated(effect);
+    }
+
+    /** For steps that another shard has made at that time of day, or 0 if it is not known. */
+    public void write(Effect.Resolve steps, long epochMillis) {
+        if (hasLog && epochMillis > 0) {
+            timeOfDay.backdate(epochMillis, () -> writeAsDated(steps));
+        } else {
+            write(steps);
+        }
+    }
+
+    private static boolean mayBringItem(Effect effect) {
+        return effect instanceof Effect.Use
+                || effect instanceof Effect.Run
+                || effect instanceof Effect.Resolve
+                || effect instanceof Effect.Append;
+    }
+
+    private void writeAsDated(Effect effect) {
+        checkState(!removed, "%s changes a part that is gone", effect);
         noteNews();
         // Each may remove itself.
         for (int index = beforeWrites.size() - 1; index >= 0; index--) {

@@ -3,6 +3,7 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.tidelock.engine.HistoryReader;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Stock;
@@ -314,7 +315,10 @@ final class AssembledPart {
     /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
     void receive(int peer, Messages.Message message) {
         live.noteNews();
-        live.witness.raiseNextTime(message.getHistoryTime());
+        if (message.getHistoryTime() > live.witness.nextTime()) {
+            live.witness.raiseNextTime(message.getHistoryTime());
+            live.timeOfDay.hear(HistoryReader.Place.millisOf(message.getHistoryTime()));
+        }
         AssembledRegion region = regions.get(message.getRegion());
         if (message.hasPrepare() && region != null) {
             region.commit().receive(message.getPrepare());

@@ -204,7 +204,7 @@ public sealed interface Effect {
     /** The connector's logical time when the part closed its ports. */
     record Time(long nanos) implements Effect {}
 
-    /** The latest time of day that a step of the part has used. Only from level 3 on. */
+    /** The time of day of the steps that follow, and the least for later ones. Only from level 3 on. */
     record TimeOfDay(long epochMillis) implements Effect {}
 
     /** Those saved requests no longer wait. One that is settled needs no withdrawal. */
@@ -443,6 +443,9 @@ public sealed interface Effect {
     /** When the last item came that a log has dropped, and its newest. Each is {@link LogStore#NEVER} if there is none. */
     record LogTimes(int end, long droppedMillis, long newestMillis) implements OnLog {}
 
+    /** The items before that offset had times that lay far ahead. From it on, times begin again at this one. It needs level 4. */
+    record LogGoesBack(int end, long offset, long epochMillis) implements OnLog {}
+
     /** A change to the part's {@link HistoryStore}. All need level 3. */
     sealed interface OnHistory extends Effect {}
 
@@ -459,6 +462,9 @@ public sealed interface Effect {
             return block.chunks();
         }
     }
+
+    /** So many blocks from that place on become this one. Each copy writes its chunk from the items. It needs level 4. */
+    record JoinBlocks(int first, int count, HistoryBlock block, List<Value> items) implements OnHistory {}
 
     /** The first loose indexes become this chunk, which each copy writes from its own memory. */
     record SealIndexes(Chunk chunk) implements OnHistory {}

@@ -124,6 +124,10 @@ public final class Format {
     static final int SEAL_SHARED = 212;
     static final int MISFITS = 213;
     static final int BLOCKAGE = 228;
+    static final int LOG_GOES_BACK = 236;
+    static final int SEAL_DATED_STEPS = 237;
+    static final int ADD_DATED_BLOCK = 238;
+    static final int JOIN_BLOCKS = 239;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

@@ -89,6 +89,13 @@ public final class HistoryStore {
                 add(block);
             }
             case Effect.AddBlock(HistoryBlock block) -> add(block);
+            case Effect.JoinBlocks join -> {
+                List<HistoryBlock> joined = blocks.subList(join.first(), join.first() + join.count());
+                joined.forEach(block -> count(block, -1));
+                joined.clear();
+                joined.add(join.block());
+                count(join.block(), 1);
+            }
             case Effect.SealIndexes(Chunk chunk) -> sealIndexes(chunk);
             case Effect.HistoryClock now -> clock = now;
             case Effect.KeepSteps(long millis) -> {
@@ -99,8 +106,8 @@ public final class HistoryStore {
             case Effect.TrimSteps(long time, int tailItems) -> {
                 dropFromTail(tailItems);
                 replaceBlocks(
-                        block -> block.bounds().lastTime() < time,
-                        block -> block.bounds().firstTime() < time ? block.trimmedTo(time) : block);
+                        block -> block.bounds().endsBefore(time),
+                        block -> block.bounds().beginsBefore(time) ? block.trimmedTo(time) : block);
             }
         }
     }

@@ -12,7 +12,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ public final class LogStore {
 
     private final Map<String, Effect.Subscribe> cursors = new LinkedHashMap<>();
     private final Map<String, ByteString> partitions = new LinkedHashMap<>(0);
+    private final NavigableMap<Long, Long> restarts = new TreeMap<>();
     private final Items items;
     private final LongSupplier timeOfDay;
     private long droppedMillis = NEVER;
@@ -86,6 +89,11 @@ public final class LogStore {
         return newestMillis;
     }
 
+    /** The next offset after that one at which the times {@linkplain Effect.LogGoesBack go back}, and to what. Null if they do not. */
+    public Map.@Nullable Entry<Long, Long> restartAfter(long offset) {
+        return restarts.higherEntry(offset);
+    }
+
     /** Of the cursors. */
     public long heapBytes() {
         return heapBytes;
@@ -109,6 +117,12 @@ public final class LogStore {
                 heapBytes -= weightOfGone(cursors.remove(gone.client()));
                 heapBytes -= partitions.remove(gone.client()) == null ? 0 : PARTITIONS_BYTES;
             }
+            case Effect.LogGoesBack back -> {
+                restarts.headMap(Math.min(items.start(), back.offset()), true).clear();
+                restarts.put(back.offset(), back.epochMillis());
+                droppedMillis = Math.min(droppedMillis, back.epochMillis());
+                newestMillis = back.epochMillis();
+            }
             case Effect.LogTimes times -> {
                 droppedMillis = times.droppedMillis();
                 newestMillis = times.newestMillis();
@@ -117,6 +131,8 @@ public final class LogStore {
     }
 
     void describe(int face, Consumer<Effect> out) {
+        restarts.tailMap(items.start(), false)
+                .forEach((offset, millis) -> out.accept(new Effect.LogGoesBack(face, offset, millis)));
         out.accept(new Effect.LogTimes(face, droppedMillis, newestMillis));
         if (out instanceof StoreCopy copy) {
             cursors().forEach(cursor -> out.accept(cursor.at(face, cursor.offset())));

@@ -123,6 +123,7 @@ public final class RecordReader {
                 new Effect.SubscribedAt(end(), in.readString(), ByteString.copyFrom(in.readByteArray()));
             case Format.ADVANCE -> new Effect.Advance(end(), in.readString(), number());
             case Format.UNSUBSCRIBE -> new Effect.Unsubscribe(end(), in.readString());
+            case Format.LOG_GOES_BACK -> new Effect.LogGoesBack(end(), number(), number());
             case Format.LOG_TIMES -> new Effect.LogTimes(end(), number(), number());
             case Format.TAKE_QUEUED -> new Effect.TakeQueued(end(), small(), number(), end(), number(), small());
             case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
@@ -140,8 +141,11 @@ public final class RecordReader {
                 new Effect.AppendOutcomes(
                         end(), small(), new OutcomeChunk(chunk(), small(), in.readBytes(), list(this::chunk)), small());
             case Format.RECORD_STEPS -> new Effect.RecordSteps(items());
-            case Format.SEAL_STEPS -> new Effect.SealSteps(block());
-            case Format.ADD_BLOCK -> new Effect.AddBlock(block());
+            case Format.SEAL_STEPS -> new Effect.SealSteps(block(false));
+            case Format.SEAL_DATED_STEPS -> new Effect.SealSteps(block(true));
+            case Format.ADD_DATED_BLOCK -> new Effect.AddBlock(block(true));
+            case Format.JOIN_BLOCKS -> new Effect.JoinBlocks(small(), small(), block(true), items());
+            case Format.ADD_BLOCK -> new Effect.AddBlock(block(false));
             case Format.SEAL_INDEXES -> new Effect.SealIndexes(chunk());
             case Format.HISTORY_CLOCK -> new Effect.HistoryClock(number(), number());
             case Format.EXPIRE_STEPS -> new Effect.ExpireSteps();
@@ -266,9 +270,10 @@ public final class RecordReader {
         return new Effect.Run(lastStep, count, stride, source, sinks, fingerprints.build(), Arrays.asList(items));
     }
 
-    private HistoryBlock block() throws IOException {
+    private HistoryBlock block(boolean withDates) throws IOException {
         Chunk chunk = chunk();
         var bounds = new HistoryBlock.Bounds(number(), number(), number(), number(), small());
+        bounds = withDates ? bounds.dated(number(), number()) : bounds;
         long sealedNanos = number();
         long keepMillis = number();
         Value index = value();

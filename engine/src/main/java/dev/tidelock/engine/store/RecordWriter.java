@@ -133,6 +133,8 @@ public final class RecordWriter {
                 numbers(Format.UNSUBSCRIBE, gone.end());
                 out.writeStringNoTag(gone.client());
             }
+            case Effect.LogGoesBack back ->
+                numbers(Format.LOG_GOES_BACK, back.end(), back.offset(), back.epochMillis());
             case Effect.LogTimes times ->
                 numbers(Format.LOG_TIMES, times.end(), times.droppedMillis(), times.newestMillis());
             case Effect.TakeQueued take -> {
@@ -382,8 +384,16 @@ public final class RecordWriter {
                     value(item);
                 }
             }
-            case Effect.SealSteps seal -> block(Format.SEAL_STEPS, seal.block());
-            case Effect.AddBlock add -> block(Format.ADD_BLOCK, add.block());
+            case Effect.SealSteps seal -> block(Format.SEAL_STEPS, Format.SEAL_DATED_STEPS, seal.block());
+            case Effect.AddBlock add -> block(Format.ADD_BLOCK, Format.ADD_DATED_BLOCK, add.block());
+            case Effect.JoinBlocks join -> {
+                numbers(Format.JOIN_BLOCKS, join.first(), join.count());
+                block(join.block(), true);
+                number(join.items().size());
+                for (Value item : join.items()) {
+                    value(item);
+                }
+            }
             case Effect.SealIndexes seal -> {
                 number(Format.SEAL_INDEXES);
                 chunk(seal.chunk());
@@ -395,11 +405,18 @@ public final class RecordWriter {
         }
     }
 
-    private void block(int tag, HistoryBlock block) throws IOException {
-        number(tag);
+    private void block(int tag, int datedTag, HistoryBlock block) throws IOException {
+        number(block.bounds().hasOwnDates() ? datedTag : tag);
+        block(block, block.bounds().hasOwnDates());
+    }
+
+    private void block(HistoryBlock block, boolean withDates) throws IOException {
         chunk(block.chunk());
         HistoryBlock.Bounds bounds = block.bounds();
         numbers(bounds.firstTime(), bounds.lastTime(), bounds.leastStep(), bounds.mostStep(), bounds.fields());
+        if (withDates) {
+            numbers(bounds.firstMillis(), bounds.lastMillis());
+        }
         numbers(block.sealedNanos(), block.keepMillis());
         value(block.looseIndex());
         if (block.sealedIndex() != null) {

@@ -177,6 +177,8 @@ public final class Store {
             sink.save(
                     block.chunk(),
                     first(block.chunk(), requireNonNull(selected).history().tail()));
+        } else if (effect instanceof Effect.JoinBlocks join) {
+            sink.save(join.block().chunk(), join.items());
         } else if (effect instanceof Effect.SealIndexes(Chunk chunk)) {
             sink.save(chunk, first(chunk, requireNonNull(selected).history().looseIndexes()));
         } else if (effect instanceof Effect.Bundle bundle) {

@@ -154,6 +154,11 @@ class StoredFormatsTest {
                 ChunkFormat.describe(List.of(), new byte[1]), bounds, -5, 30_000, looseIndex, sealedIndex);
     }
 
+    private static HistoryBlock datedBlock() {
+        HistoryBlock plain = block(Samples.BYTES, null);
+        return new HistoryBlock(plain.chunk(), plain.bounds().dated(7, 9), 5, 30_000, Samples.BYTES, null);
+    }
+
     /** No release's sample has a note or a token yet. */
     private static List<Effect> everyEffect() {
         return Stream.concat(
@@ -201,6 +206,10 @@ class StoredFormatsTest {
                                 new Effect.SealIndexes(ChunkFormat.describe(List.of(), new byte[1])),
                                 new Effect.HistoryClock(5, 30_000),
                                 new Effect.ExpireSteps(),
+                                new Effect.LogGoesBack(1, 40, 5),
+                                new Effect.SealSteps(datedBlock()),
+                                new Effect.AddBlock(datedBlock()),
+                                new Effect.JoinBlocks(2, 4, datedBlock(), List.of(Samples.BYTES, Samples.ORDER)),
                                 new Effect.KeepSteps(60_000),
                                 new Effect.TrimSteps(1L << 60, 2),
                                 new Effect.NamesRun(1, 5, ChunkFormat.describe(List.of(), new byte[1]), Samples.BYTES),

@@ -97,7 +97,7 @@ final class HistoryOracle {
         long sinceMillis = nowMillis();
         world.clock.runFor(TimeUnit.MILLISECONDS.toNanos(keepMillis + keepMillis / 4 + 1000));
         List<Step> left = find(readers(), List.of(), null);
-        checkState(left.stream().allMatch(step -> step.place().epochMillis() >= sinceMillis), "%s outstay", left);
+        checkState(left.stream().allMatch(step -> step.epochMillis() >= sinceMillis), "%s outstay", left);
         world.count("history has expired");
     }
 
@@ -108,7 +108,7 @@ final class HistoryOracle {
         Set<Long> ids = new HashSet<>();
         for (Step step : steps) {
             checkState(ids.add(step.place().step()), "%s is recorded twice", step);
-            checkState(step.place().epochMillis() >= trimmedMillis, "%s has outlived a trim", step);
+            checkState(step.epochMillis() >= trimmedMillis, "%s has outlived a trim", step);
             for (Operation operation : step.operations()) {
                 if (operation.kind() != Completion.Kind.ASIDE) {
                     Seq seq = new Seq(operation.client(), operation.seq());
@@ -132,7 +132,7 @@ final class HistoryOracle {
                 "%s is recorded, but the logs have %s",
                 step,
                 saved);
-        long millis = step.place().epochMillis();
+        long millis = step.epochMillis();
         boolean isPut = operation.kind() == Completion.Kind.PUT;
         // The auditor has settled the calls that lost their answers, and those that nobody heard of may be gone.
         checkState(
@@ -233,6 +233,7 @@ final class HistoryOracle {
                 var question = new Question(
                         after,
                         Long.MAX_VALUE,
+                        HistoryReader.Period.ANY,
                         KEY,
                         keys,
                         step,

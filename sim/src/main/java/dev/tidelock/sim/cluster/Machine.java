@@ -28,6 +28,7 @@ final class Machine implements Host, Door {
     long streamBytes = Host.super.streamBytes();
     int pieceBytes = Host.super.pieceBytes();
     long recovery;
+    long clockAheadMillis;
     long revokedToken;
     long openNanos = Long.MAX_VALUE;
     boolean missesCopies = true;
@@ -47,6 +48,11 @@ final class Machine implements Host, Door {
     @Override
     public int level() {
         return level;
+    }
+
+    @Override
+    public long epochMillis(long nowNanos) {
+        return Host.super.epochMillis(nowNanos) + clockAheadMillis;
     }
 
     @Override

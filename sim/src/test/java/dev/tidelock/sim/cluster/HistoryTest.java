@@ -69,7 +69,16 @@ class HistoryTest {
         List<HistoryReader> readers = new ArrayList<>();
         cluster.host(shard).engine.admin().history(1, reader -> reader.ifPresent(readers::add));
         cluster.run(50);
-        var question = new Question(Place.FIRST, Long.MAX_VALUE, "id", keys, null, _ -> true, 100, Long.MAX_VALUE);
+        var question = new Question(
+                Place.FIRST,
+                Long.MAX_VALUE,
+                HistoryReader.Period.ANY,
+                "id",
+                keys,
+                null,
+                _ -> true,
+                100,
+                Long.MAX_VALUE);
         return readers.getFirst().find(question, cluster.chunks::read).steps();
     }
 }

@@ -277,11 +277,16 @@ final class Lockstep {
 
     /** Plans a change, of which nothing is done yet. */
     Change change(String definition, String placement) {
+        return change(definition, placement, Settings.DEFAULT);
+    }
+
+    Change change(String definition, String placement, Settings settings) {
         Plan next = Scenario.placed(
                         Scenario.compile(definition),
                         parse(placement),
                         plan.parts().getFirst().deployment() + 1)
-                .plan();
+                .plan()
+                .with(settings);
         next.parts().stream()
                 .map(Part::shard)
                 .filter(shard -> !hosts.containsKey(shard))

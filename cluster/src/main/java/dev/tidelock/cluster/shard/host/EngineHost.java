@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.clock.AgreedTime;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.state.ShardFact;
 import dev.tidelock.cluster.shard.state.ShardFormat;
@@ -455,7 +456,7 @@ public final class EngineHost implements Leadership {
 
         @Override
         public long epochMillis(long nowNanos) {
-            return Time.epochMillis();
+            return AgreedTime.ofServer().epochMillis();
         }
 
         @Override

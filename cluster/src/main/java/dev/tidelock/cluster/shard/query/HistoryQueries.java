@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -53,6 +54,7 @@ public final class HistoryQueries {
             Queries.PartOf part,
             Place after,
             long untilTime,
+            HistoryReader.@Nullable Period period,
             @Nullable String keyFields,
             @Nullable String textKey,
             @Nullable String numberKey,
@@ -65,7 +67,12 @@ public final class HistoryQueries {
     /** See {@link Operation}. The value is null if it is {@linkplain History.Entry omitted}. */
     public record Entry(Completion.Kind kind, String end, String client, long seq, Queries.@Nullable Item value) {}
 
-    public record Step(Place place, List<Entry> entries) {
+    /** @param epochMillis null from release 0.6.0 */
+    public record Step(Place place, @Nullable Long epochMillis, List<Entry> entries) {
+        public long atMillis() {
+            return Objects.requireNonNullElse(epochMillis, Place.millisOf(place.time()));
+        }
+
         public long textBytes() {
             return entries.stream()
                     .mapToLong(entry -> Queries.BYTES_AROUND_AN_ITEM
@@ -152,6 +159,7 @@ public final class HistoryQueries {
         var question = new HistoryReader.Question(
                 search.after(),
                 search.untilTime(),
+                Objects.requireNonNullElse(search.period(), HistoryReader.Period.ANY),
                 search.keyFields() != null || settings == null ? search.keyFields() : settings.key(),
                 Stream.<Object>concat(
                                 Stream.ofNullable(search.textKey()),
@@ -186,7 +194,7 @@ public final class HistoryQueries {
                 return new Found(true, steps, before, reader.newestTime(), settings, new Withheld(place, more));
             }
             hold.accept(bytes);
-            steps.add(new Step(step.place(), entries(step.operations())));
+            steps.add(new Step(step.place(), step.epochMillis(), entries(step.operations())));
         }
         return new Found(true, steps, answer.reached(), reader.newestTime(), settings, null);
     }

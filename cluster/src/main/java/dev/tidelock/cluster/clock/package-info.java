@@ -1,0 +1,2 @@
+/** The time of day by which a server dates steps. */
+package dev.tidelock.cluster.clock;
