@@ -68,6 +68,8 @@ final class Comparison {
     private void compare(List<Shipment> shipments) {
         List<Effect> leader = new ArrayList<>();
         shipments.forEach(shipment -> RecordReader.read(shipment.next(Integer.MAX_VALUE), leader::add));
+        // Each shipment begins with the part's time, which belongs to no end.
+        leader.removeIf(effect -> effect instanceof Effect.TimeOfDay);
         checkState(byClient(leader).equals(byClient(follower)), "a part is %s, but at a follower %s", leader, follower);
     }
 

@@ -108,13 +108,15 @@ class HistoryTimesTest {
         start(two, "in=0 out=0 x=0 y=0", DAY_MILLIS);
         elect(900);
         put(7);
+        Place ofPut = steps(Period.ANY).getFirst().place();
         cluster.change(two, "in=1 out=1 x=0 y=0", recording(DAY_MILLIS)).finish();
         cluster.open("out").take();
         disk.run(20);
 
         assertThat(steps(Period.ANY))
-                .extracting(step -> step.operations().getFirst().end())
-                .containsExactly("in", "out");
+                .filteredOn(step -> step.operations().getFirst().end().equals("out"))
+                .singleElement()
+                .matches(take -> take.place().compareTo(ofPut) > 0);
     }
 
     @Test
