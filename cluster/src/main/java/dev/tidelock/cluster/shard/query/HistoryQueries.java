@@ -67,7 +67,7 @@ public final class HistoryQueries {
     /** See {@link Operation}. The value is null if it is {@linkplain History.Entry omitted}. */
     public record Entry(Completion.Kind kind, String end, String client, long seq, Queries.@Nullable Item value) {}
 
-    /** @param epochMillis null from release 0.6.0 */
+    /** Release 0.6.0 sends no {@code epochMillis}. */
     public record Step(Place place, @Nullable Long epochMillis, List<Entry> entries) {
         public long atMillis() {
             return Objects.requireNonNullElse(epochMillis, Place.millisOf(place.time()));
