@@ -213,7 +213,13 @@ interface RecordedStep {
 
 interface Trend {
   secondsApart: number;
-  points: { putsPerSecond: number; takesPerSecond: number; meanWaitMs: number | null; longestWaitMs: number | null }[];
+  points: {
+    putsPerSecond: number;
+    takesPerSecond: number;
+    meanWaitMs: number | null;
+    longestWaitMs: number | null;
+    complete: boolean;
+  }[];
   unreachable: string[];
 }
 

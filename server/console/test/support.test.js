@@ -61,6 +61,85 @@ describe("the console, for a support question", { timeout: 600_000 }, () => {
     });
   });
 
+  it("finds a pasted step's id and a key with a stray space, also after an undeploy, and dates the result", async () => {
+    const file = join(cluster.folder, "past.treo");
+    await writeFile(file, "import reo.fifo; past(in, out) { fifo<9>(in, out) }");
+    await cluster.run("deploy", file, "--history", "1h", "--history-key", "id");
+    const value = { id: "A 7", note: "two  spaces" };
+    const { step } = (await cluster.post("put", { port: "past/in", client: "w", seq: 1, value })).body;
+    await visit(browser, `${cluster.url}/#connector=past`, async (page) => {
+      for (const text of [step, "A 7 "]) {
+        await page.getByLabel("Search the history").fill(text);
+        await page.keyboard.press("Enter");
+        assert.match(await page.getByText(/steps? in all/).innerText(), /^1 step in all. That was at \d{4}/);
+      }
+      assert.match(await page.locator(".operation").innerText(), /two {2}spaces/);
+      await cluster.run("take", "past/out");
+      await page.getByRole("button", { name: "Search again" }).click();
+      await page.getByText("2 steps in all.").waitFor();
+
+      await cluster.run("undeploy", "past");
+      await page.reload();
+      await page.getByText("2 steps in all.").waitFor();
+      await page.setViewportSize({ width: 390, height: 800 });
+      assert.ok(((await page.getByLabel("Search the history").boundingBox())?.width ?? 0) >= 200);
+    });
+  });
+
+  it("shows every offset of a log with large items, and counts each click", async () => {
+    await cluster.deploy("scans", 'import reo.log; scans(in, out) { log<"1h", 999>(in, out) }');
+    for (let seq = 1; seq <= 105; seq++) {
+      await cluster.post("put", { port: "scans/in", client: "w", seq, value: "x".repeat(64_000) });
+    }
+    await visit(browser, `${cluster.url}/#connector=scans&buffer=in->out`, async (page) => {
+      /** @param {number} first */
+      const expectPage = async (first) => {
+        await page.locator("code.item").first().getByText(`{"offset":${first},`).waitFor();
+        const offsets = (await page.locator("code.item").allInnerTexts()).map((text) => Number(/\d+/.exec(text)));
+        assert.deepEqual(
+          offsets,
+          Array.from({ length: 20 }, (_, place) => first + place),
+        );
+      };
+      await expectPage(0);
+      await page.getByRole("button", { name: "Later" }).click({ clickCount: 4, delay: 20 });
+      await expectPage(80);
+      await page.getByRole("button", { name: "Newest" }).click();
+      await expectPage(85);
+    });
+  });
+
+  it("gives the total of a name with partitions", async () => {
+    await cluster.run("deploy", join(ROOT, "examples/queue.treo"), "--name", "sum", "--partitions", "3", "--key", "id");
+    for (let id = 0; id < 9; id++) {
+      const put = { client: `w${id}`, seq: 1, value: { id } };
+      await cluster.post("put", { ...put, port: (await cluster.post("put", { ...put, port: "sum/in" })).body.port });
+    }
+    await visit(browser, `${cluster.url}/#connector=sum`, async (page) => {
+      await page.getByText("Together they hold 9 items.").waitFor();
+      await page.getByRole("img", { name: /^Rate of all partitions in the last 10 minutes: up to/ }).waitFor();
+      assert.deepEqual(await clipped(page), []);
+    });
+  });
+
+  it("leaves a gap in the chart for the time before a server started", async () => {
+    await cluster.deploy("quiet", "import reo.sync; quiet(in, out) { sync(in, out) }");
+    await visit(browser, `${cluster.url}/#connector=quiet`, async (page) => {
+      const rate = page.getByRole("img", { name: "Rate in the last 10 minutes: none known" });
+      assert.doesNotMatch((await rate.locator("path").first().getAttribute("d")) ?? "", /^M0 /);
+      await page.getByText("Only completed puts have a wait. A gap in the rate is not known").waitFor();
+    });
+  });
+
+  it("counts a join's places in groups", async () => {
+    const treo = 'import reo.join; pairs(a, b, out, late) { join<"value.id", "1h", 100>(a, b, out, late) }';
+    await cluster.deploy("pairs", treo);
+    await cluster.post("put", { port: "pairs/a", client: "w", seq: 1, value: { id: 1 } });
+    await visit(browser, `${cluster.url}/#connector=pairs`, async (page) => {
+      await page.locator(".buffers", { hasText: "1 of 100 groups" }).waitFor();
+    });
+  });
+
   it("tells due items from the others", async () => {
     await cluster.deploy("timer", 'import reo.delay; timer(in, out) { delay<"5s", 9>(in, out) }');
     await cluster.post("put", { port: "timer/in", client: "w", seq: 1, value: "early" });
@@ -91,6 +170,11 @@ describe("the console, for a support question", { timeout: 600_000 }, () => {
         await page.locator(".detail", { hasText: /Set aside at \d{4}/ }).waitFor();
       });
     }
+    await visit(browser, `${cluster.url}/#connector=bad`, async (page) => {
+      await page.setViewportSize({ width: 390, height: 800 });
+      const box = await page.getByRole("link", { name: "1 dead letter" }).boundingBox();
+      assert.ok(box && box.y + box.height < 800, "it needs scrolling on a phone");
+    });
   });
 
   it("draws examples/release with every port's name, and no label over another", async () => {

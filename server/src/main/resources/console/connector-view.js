@@ -57,10 +57,11 @@ export class ConnectorView {
       button("", () => this.picture.zoom(1.6), "Zoom in"),
       button("", () => this.picture.fit(), "Fit"),
     );
+    const title = [make("h1", "name", name), this.facts, this.partitions, this.panel.notice];
     this.element = make(
       "div",
       "connector",
-      make("header", "", make("div", "name", make("h1", "name", name), this.facts, this.partitions), tools),
+      make("header", "", make("div", "name", ...title), tools),
       make("div", "stage card", this.problem, this.picture.element, this.legend),
       make("div", "past", this.history.element, trendCard(name, closed), this.log),
       this.panel.element,
@@ -98,6 +99,7 @@ export class ConnectorView {
    */
   fail(error) {
     if (this.latest) this.present({ ...this.latest.description, ends: [], unreachable: ["the connector"] });
+    else this.history.offerIfKept();
     this.element.classList.add("unknown");
     this.problem.textContent = error.message;
   }

@@ -2,7 +2,8 @@
 
 import { call } from "./api.js";
 import { age } from "./backlogs.js";
-import { button, counted, figure, firstRows, keyed, make, moreButton, rowLimit } from "./dom.js";
+import { counted, figure, firstRows, make, moreButton, rowLimit } from "./dom.js";
+import { LogPages } from "./log-pages.js";
 
 const LISTED_ITEMS = 20;
 /** The most that `inspect` lists. */
@@ -31,7 +32,8 @@ export async function portDetail(connector, port) {
     ...(causes.length === 0 ? [make("p", "quiet", "Nothing just now.")] : []),
     ...firstRows("causes", causes, LISTED_ITEMS, (cause) => {
       const buffer = fullBuffer(cause);
-      return make("p", "cause", buffer ? `${cause.text} (${fillOf(buffer.fill, buffer.capacity)})` : cause.text);
+      const fill = buffer && fillOf(buffer.fill, buffer.capacity, buffer.itemsInGroups !== undefined);
+      return make("p", "cause", fill ? `${cause.text} (${fill})` : cause.text);
     }),
     ...clients(inspection, port),
     ...(port === "dead-letter" ? await deadLetters(connector, inspection) : []),
@@ -41,8 +43,19 @@ export async function portDetail(connector, port) {
 /**
  * @param {string} connector
  * @param {string} buffer
+ * @param {() => void} askAgain
  */
-export async function bufferDetail(connector, buffer) {
+export function bufferDetails(connector, buffer, askAgain) {
+  const pages = new LogPages(connector, buffer, item, askAgain);
+  return () => bufferDetail(connector, buffer, pages);
+}
+
+/**
+ * @param {string} connector
+ * @param {string} buffer
+ * @param {LogPages} pages
+ */
+async function bufferDetail(connector, buffer, pages) {
   const limit = buffer === DEAD_LETTERS ? 1 : itemLimit();
   const inspection = await call("inspect", { connector, limit, asText: true });
   if (buffer === DEAD_LETTERS) {
@@ -50,7 +63,7 @@ export async function bufferDetail(connector, buffer) {
   }
   const content = [...inspection.buffers, ...inspection.cells].find((candidate) => candidate.name === buffer);
   if (content?.log) {
-    return logDetail(connector, inspection, content, content.log);
+    return logDetail(content.log, pages);
   }
   if (content) {
     return items(inspection, content);
@@ -63,29 +76,11 @@ export async function bufferDetail(connector, buffer) {
     : [make("p", "quiet", "The cell is empty, or holds what it began with.")];
 }
 
-/** By connector and log, the offset from which its items are shown. @type {Map<string, number>} */
-const pagesFrom = new Map();
-
 /**
- * @param {string} connector
- * @param {Inspection} inspection
- * @param {BufferContent} content
  * @param {LogStatus} log
+ * @param {LogPages} pages
  */
-async function logDetail(connector, inspection, content, log) {
-  const place = `${connector}/${content.name}`;
-  const from = Math.max(log.oldest, pagesFrom.get(place) ?? 0);
-  const paged =
-    from === log.oldest
-      ? inspection
-      : await call("inspect", { connector, limit: LISTED_ITEMS, asText: true, key: `${from}` });
-  const page = paged.buffers.find((buffer) => buffer.name === content.name)?.items.slice(0, LISTED_ITEMS) ?? [];
-  /** @type {(label: string, offset: number) => HTMLElement} */
-  const turn = (label, offset) =>
-    keyed(
-      `${label} ${offset}`,
-      button("", () => pagesFrom.set(place, Math.max(0, offset)), label),
-    );
+async function logDetail(log, pages) {
   return [
     make("h3", "", counted(log.subscribers, "subscriber")),
     ...firstRows("subscribers", log.slowest, LISTED_ITEMS, subscriberRow),
@@ -94,15 +89,7 @@ async function logDetail(connector, inspection, content, log) {
       "",
       log.oldest === log.next ? `Empty; the next offset is ${log.next}` : `Offsets ${log.oldest} to ${log.next - 1}`,
     ),
-    make(
-      "div",
-      "row",
-      turn("Oldest", 0),
-      turn("Earlier", from - LISTED_ITEMS),
-      turn("Later", Math.min(from + LISTED_ITEMS, log.next - 1)),
-      turn("Newest", log.next - LISTED_ITEMS),
-    ),
-    ...page.flatMap(item),
+    ...(await pages.show(log)),
   ];
 }
 
@@ -152,9 +139,10 @@ export function holdsDeadLetters(buffer) {
 /**
  * @param {number | null} fill
  * @param {number} capacity
+ * @param {boolean} groups whether they count a join's groups, and not items
  */
-export function fillOf(fill, capacity) {
-  return `${fill === null ? "?" : figure(fill)} of ${figure(capacity)}`;
+export function fillOf(fill, capacity, groups = false) {
+  return `${fill === null ? "?" : figure(fill)} of ${groups ? counted(capacity, "group") : figure(capacity)}`;
 }
 
 /**

@@ -6,6 +6,7 @@ import { excerpt } from "./details.js";
 import { button, counted, make, show } from "./dom.js";
 
 const STEPS_IN_A_PAGE = 50;
+const STEP_ID = /^[0-9a-f]{1,15}$/i;
 
 /** The search is a part of the page's address. A partition's page searches all partitions. */
 export class HistorySearch {
@@ -14,6 +15,8 @@ export class HistorySearch {
   #kind = make("select");
   #found = make("div", "found");
   #shown = "";
+  #hasProbed = false;
+  #askedAt = "";
   #searching = new AbortController();
 
   /** @param {string} connector */
@@ -29,8 +32,7 @@ export class HistorySearch {
       const kind = this.#kind.value === "key" ? "key" : "step";
       const text = this.#field.value;
       location.hash = addressOf(connector, chosenEnd(), text === "" ? null : { kind, text });
-      this.#shown = "";
-      this.follow();
+      this.#again();
     });
     this.element.append(form, this.#found);
   }
@@ -48,6 +50,17 @@ export class HistorySearch {
     this.#field.placeholder = key ? `A value's ${key}, or a step's id` : "A step's id";
   }
 
+  /** For a name that is not deployed, which may still have its steps. */
+  async offerIfKept() {
+    if (!this.#hasProbed) {
+      this.#hasProbed = true;
+      await call("history", { connector: this.whole, since: "0s", limit: 1 }).then(
+        () => this.offer(true, "key"),
+        () => {},
+      );
+    }
+  }
+
   /** Takes up the search that the address names. */
   follow() {
     const search = chosenSearch();
@@ -55,22 +68,25 @@ export class HistorySearch {
       this.#shown = JSON.stringify(search ?? null);
       this.#searching.abort();
       this.#searching = new AbortController();
+      this.#askedAt = new Date().toISOString();
       this.#field.value = search?.text ?? "";
       show(this.#found, []);
       if (search) {
         this.#kind.value = search.kind;
-        this.#read({ [search.kind]: search.text }, [], this.#searching.signal);
+        const [first, ...others] = readings(search);
+        this.#read(first, others, [], this.#searching.signal);
       }
     }
   }
 
   /**
    * Reads on until it has a step more, since a page may be empty.
-   * @param {{key?: string, step?: string, after?: string}} request
+   * @param {Reading & {after?: string}} request
+   * @param {Reading[]} others are tried in turn if it finds nothing
    * @param {HTMLElement[]} earlier the rows so far
    * @param {AbortSignal} signal
    */
-  async #read(request, earlier, signal) {
+  async #read(request, others, earlier, signal) {
     this.#found.replaceChildren(...earlier, make("p", "quiet", "Searching…"));
     const asked = { connector: this.whole, ...request, limit: STEPS_IN_A_PAGE, asText: true };
     const page = await call("history", asked).catch((/** @type {Error} */ error) => error);
@@ -84,13 +100,44 @@ export class HistorySearch {
     const rows = [...earlier, ...page.steps.map((step) => stepRow(step, this.whole))];
     const after = page.next;
     if (after === null) {
-      this.#found.replaceChildren(...rows, make("p", "quiet", `${counted(rows.length, "step")} in all.`));
+      if (rows.length === 0 && others.length > 0) await this.#read(others[0], others.slice(1), [], signal);
+      else this.#found.replaceChildren(...rows, this.#summary(rows.length));
       return;
     }
-    const readOn = () => this.#read({ ...request, after }, rows, signal);
+    const readOn = () => this.#read({ ...request, after }, others, rows, signal);
     if (page.steps.length === 0) await readOn();
     else this.#found.replaceChildren(...rows, button("quiet more", readOn, "Later steps"));
   }
+
+  /**
+   * The rest of the page is live, and these steps are not.
+   * @param {number} steps
+   */
+  #summary(steps) {
+    const again = button("", () => this.#again(), "Search again");
+    const said = `${counted(steps, "step")} in all. That was at ${this.#askedAt}.`;
+    return make("p", "row", make("span", "name quiet", said), again);
+  }
+
+  #again() {
+    this.#shown = "";
+    this.follow();
+  }
+}
+
+/** @typedef {{key?: string, step?: string}} Reading */
+
+/**
+ * What the user may have meant, the likeliest first. A key can end with a space, or look like a step's id.
+ * @param {import("./address.js").Search} search
+ * @returns {Reading[]}
+ */
+function readings({ kind, text }) {
+  const bare = text.trim();
+  if (kind === "step") {
+    return [{ step: bare }];
+  }
+  return [{ key: text }, ...(bare === text ? [] : [{ key: bare }]), ...(STEP_ID.test(bare) ? [{ step: bare }] : [])];
 }
 
 /**

@@ -36,6 +36,16 @@ export function letterCard(connectors, named) {
  * @param {string} connector
  * @param {number} count
  */
+export function letterLink(connector, count) {
+  const link = make("a", "tag warn", counted(count, "dead letter"));
+  link.href = addressOf(connector, { kind: "buffer", name: DEAD_LETTERS });
+  return count === 0 ? [] : [keyed(link.href, link)];
+}
+
+/**
+ * @param {string} connector
+ * @param {number} count
+ */
 function read(connector, count) {
   const last = known.get(connector);
   if (!last || (last.page && last.count !== count) || performance.now() - last.readAtMs > REREAD_MS) {

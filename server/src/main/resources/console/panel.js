@@ -2,9 +2,9 @@ import { endKey, isFurtherEnd } from "./activity.js";
 import { addressOf, chosenSearch } from "./address.js";
 import { poll } from "./api.js";
 import { backlogCard } from "./backlogs.js";
-import { bufferDetail, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
+import { bufferDetails, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
 import { bar, button, byName, counted, figure, firstRows, keyed, make, orNoMatch, show, swatch } from "./dom.js";
-import { letterCard } from "./letters.js";
+import { letterCard, letterLink } from "./letters.js";
 
 const REFRESH_MS = 1500;
 const LISTED_ROWS = 100;
@@ -16,6 +16,8 @@ export class Panel {
   selecting = new AbortController();
   detail = make("section", "card detail");
   letters = make("div", "optional");
+  /** For the page's top, since a narrow screen has the panel far down. */
+  notice = make("p", "notice");
   backlogs = make("div", "optional");
   ports = make("section", "card ports");
   buffers = make("section", "card buffers");
@@ -57,6 +59,7 @@ export class Panel {
       .filter((end) => end.kind === "pop" && holdsDeadLetters(end))
       .reduce((total, end) => total + end.waiting, 0);
     show(this.letters, letterCard([{ name: this.connector, count: letters }], false));
+    show(this.notice, letterLink(this.connector, letters));
     show(this.backlogs, backlogCard(deployed && description.ends.length > 0 ? [deployed] : [], false));
     const servers = new Map(
       description.connector.ports.map((port) => [port.name, description.nodes[port.node].server]),
@@ -81,6 +84,9 @@ export class Panel {
     const buffers = withDeadLettersAsOne(listed.filter((end) => end.kind === "pop"))
       .sort((left, right) => urgency(right) - urgency(left))
       .concat(cells);
+    const joins = new Set(deployed?.buffers.filter((buffer) => buffer.groups).map((buffer) => buffer.name));
+    /** @param {Listed} buffer */
+    const fill = ({ name, waiting, capacity }) => fillOf(waiting, capacity, joins.has(name));
     this.render = () => {
       /** @param {Listed} end */
       const wanted = (end) => end.name.toLowerCase().includes(this.search.value.toLowerCase());
@@ -105,7 +111,7 @@ export class Panel {
             make("span", "", end.name.replace("->", " → ")),
             make("small", "quiet states", end.contents ?? ""),
           ),
-          make("span", "quiet", end.name === DEAD_LETTERS ? deadLetters(end) : fillOf(end.waiting, end.capacity)),
+          make("span", "quiet", end.name === DEAD_LETTERS ? deadLetters(end) : fill(end)),
           end.waiting === null ? make("span", "warn", "no answer") : bar(end.fullness ?? 0),
         ),
       );
@@ -182,12 +188,16 @@ export class Panel {
       }
     };
     present([make("p", "quiet", "Asking…")]);
-    poll(
-      REFRESH_MS,
-      signal,
-      async () => present(await (kind === "port" ? portDetail : bufferDetail)(this.connector, name)),
-      (error) => present([make("p", "bad", error.message)]),
-    );
+    let questions = 0;
+    /** Only the latest question's answer shows. */
+    const ask = async () => {
+      const question = ++questions;
+      const rows = await details().catch((/** @type {Error} */ error) => [make("p", "bad", error.message)]);
+      if (question === questions) present(rows);
+    };
+    /** @type {() => Promise<HTMLElement[]>} */
+    const details = kind === "port" ? () => portDetail(this.connector, name) : bufferDetails(this.connector, name, ask);
+    poll(REFRESH_MS, signal, ask, (error) => present([make("p", "bad", error.message)]));
   }
 }
 

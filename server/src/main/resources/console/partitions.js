@@ -24,7 +24,8 @@ export function siblings(status, name) {
   if (!own) {
     return [];
   }
-  const links = firstRows("partitions", partitionsOf(status, own.of), LISTED_PARTITIONS, (connector) => {
+  const all = partitionsOf(status, own.of);
+  const links = firstRows("partitions", all, LISTED_PARTITIONS, (connector) => {
     const differs = connector.partition?.version !== own.version;
     const link = make("a", differs ? "tag warn" : "tag", `@${connector.partition?.index}`);
     link.href = addressOf(connector.name);
@@ -33,5 +34,20 @@ export function siblings(status, name) {
     return keyed(connector.name, link);
   });
   const by = own.key === null ? "the writer's name" : `the key ${own.key}`;
-  return [make("span", "quiet", `${own.of} has ${counted(own.count, "partition")} by ${by}:`), ...links];
+  return [
+    make("span", "quiet", `${own.of} has ${counted(own.count, "partition")} by ${by}:`),
+    ...links,
+    ...total(all, own.count),
+  ];
+}
+
+/**
+ * @param {ConnectorStatus[]} partitions
+ * @param {number} count
+ */
+function total(partitions, count) {
+  const isKnown =
+    partitions.length === count && partitions.every(({ buffers }) => buffers.every(({ fill }) => fill !== null));
+  const items = partitions.reduce((sum, partition) => sum + partition.bufferedItems, 0);
+  return [make("span", "quiet", `Together they hold ${isKnown ? "" : "at least "}${counted(items, "item")}.`)];
 }

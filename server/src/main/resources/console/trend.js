@@ -17,26 +17,53 @@ export function trendCard(connector, closed) {
   poll(
     REFRESH_MS,
     closed,
-    async () => card.replaceChildren(...charts(await call("trend", { connector }))),
+    async () => {
+      const names = new Set([connector, connector.replace(/@\d+$/, "")]);
+      const [own, whole] = await Promise.all([...names].map((name) => call("trend", { connector: name })));
+      card.replaceChildren(...charts(own, whole));
+    },
     // Old figures must not pass for new ones.
     () => show(card, [make("p", "quiet", "The last minutes are not known.")]),
   );
   return card;
 }
 
-/** @param {Trend} trend */
-function charts({ points, secondsApart, unreachable }) {
+/**
+ * @param {Trend} trend
+ * @param {Trend | undefined} whole of all partitions, if the connector is one
+ */
+function charts(trend, whole) {
+  const { points, secondsApart, unreachable } = trend;
   const span = `${figure((points.length * secondsApart) / 60)} minutes`;
+  const notes = [
+    "Only completed puts have a wait.",
+    points.some((point) => !point.complete) &&
+      "A gap in the rate is not known: a server was away, or has started since.",
+  ];
   return [
-    chart("Rate", "/s", span, [
-      { name: "puts", values: points.map((point) => point.putsPerSecond) },
-      { name: "takes", values: points.map((point) => point.takesPerSecond) },
-    ]),
+    ...(whole ? [chart("Rate of all partitions", "/s", span, rates(whole))] : []),
+    chart("Rate", "/s", span, rates(trend)),
     chart("Wait of a put", " ms", span, [
       { name: "mean", values: points.map((point) => point.meanWaitMs) },
       { name: "longest", values: points.map((point) => point.longestWaitMs) },
     ]),
+    make("p", "quiet", notes.filter(Boolean).join(" ")),
     ...(unreachable.length > 0 ? [make("p", "warn", `Without the share of ${unreachable.join(", ")}.`)] : []),
+  ];
+}
+
+/**
+ * No traffic at the servers that remember a point says nothing of those that do not.
+ * @param {Trend} trend
+ * @returns {Line[]}
+ */
+function rates({ points }) {
+  const known = points.map((point) =>
+    point.complete || point.putsPerSecond + point.takesPerSecond > 0 ? point : null,
+  );
+  return [
+    { name: "puts", values: known.map((point) => point?.putsPerSecond ?? null) },
+    { name: "takes", values: known.map((point) => point?.takesPerSecond ?? null) },
   ];
 }
 
@@ -48,7 +75,8 @@ function charts({ points, secondsApart, unreachable }) {
  */
 function chart(title, unit, span, lines) {
   const peak = Math.max(0, ...lines.flatMap((line) => line.values.map((value) => value ?? 0)));
-  const top = peak === 0 ? "none" : `up to ${peak < 10 ? peak.toFixed(1) : figure(peak)}${unit}`;
+  const nothing = lines[0].values.includes(null) ? "none known" : "none";
+  const top = peak === 0 ? nothing : `up to ${peak < 10 ? peak.toFixed(1) : figure(peak)}${unit}`;
   const plot = document.createElementNS(SVG, "svg");
   plot.setAttribute("viewBox", `0 -0.05 ${lines[0].values.length - 1} 1.1`);
   plot.setAttribute("preserveAspectRatio", "none");

@@ -498,8 +498,8 @@ public final class AdminDispatcher implements ClusterAdmin {
     @Override
     public Trend.Reply trend(Trend request) {
         Catalog catalog = lookFor(request.connector()).catalog();
-        return Trends.gather(
-                calls, catalog.requireDeployed(request.connector()).name(), new TreeSet<>(Meter.holders(catalog)));
+        var _ = catalog.requireAll(request.connector());
+        return Trends.gather(calls, request.connector(), new TreeSet<>(Meter.holders(catalog)));
     }
 
     @Override

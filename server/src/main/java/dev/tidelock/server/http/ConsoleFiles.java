@@ -26,6 +26,7 @@ final class ConsoleFiles {
             "/layout.js",
             "/letters.js",
             "/load-view.js",
+            "/log-pages.js",
             "/outage.js",
             "/painter.js",
             "/palette.js",

@@ -3,10 +3,12 @@ package dev.tidelock.cluster.shard.query;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Streams;
 import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Trend;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,17 +37,22 @@ public final class Trends {
                     Math.max(longestNanos, more.longestNanos));
         }
 
-        Trend.Point point() {
+        Trend.Point point(boolean complete) {
             return new Trend.Point(
                     (double) puts / Trend.SECONDS_APART,
                     (double) takes / Trend.SECONDS_APART,
                     timed == 0 ? null : waitedNanos / NANOS_PER_MILLI / timed,
-                    timed == 0 ? null : longestNanos / NANOS_PER_MILLI);
+                    timed == 0 ? null : longestNanos / NANOS_PER_MILLI,
+                    complete);
         }
     }
 
-    /** The periods that are over, oldest first. Empty if there is nothing in them. */
-    private record Share(List<Period> periods) {}
+    /**
+     * The periods that are over, oldest first. Empty if there is nothing in them.
+     *
+     * @param unknown how many of the first lie before the server's start
+     */
+    private record Share(List<Period> periods, int unknown) {}
 
     /** The periods that are kept and the open one, each at its number modulo the length. */
     private static final class Series {
@@ -57,13 +64,13 @@ public final class Trends {
             periods[place(open)] = periods[place(open)].plus(more);
         }
 
-        synchronized Share share() {
+        synchronized List<Period> over() {
             advance();
             List<Period> over = new ArrayList<>();
             for (long number = open - Trend.POINTS; number < open; number++) {
                 over.add(periods[place(number)]);
             }
-            return new Share(over);
+            return over;
         }
 
         private void advance() {
@@ -84,19 +91,30 @@ public final class Trends {
 
     private static final Method<String, Share> SHARE = new Method<>("trend", String.class, Share.class);
 
+    private final long firstPeriod = Series.present();
     private final LoadingCache<String, Series> byConnector =
             CacheBuilder.newBuilder().maximumSize(Pages.SIZE).build(CacheLoader.from(Series::new));
 
     public void serve(Calls calls) {
-        calls.serve(SHARE, connector -> {
-            Series series = byConnector.getIfPresent(connector);
-            return series == null ? new Share(List.of()) : series.share();
-        });
+        calls.serve(SHARE, this::share);
+    }
+
+    private Share share(String name) {
+        List<Period> sum = byConnector.asMap().entrySet().stream()
+                .filter(each -> name.equals(each.getKey()) || name.equals(PartitionNames.wholeOf(each.getKey())))
+                .map(each -> each.getValue().over())
+                .reduce((some, more) ->
+                        Streams.zip(some.stream(), more.stream(), Period::plus).toList())
+                .orElse(List.of());
+        return new Share(sum, Math.clamp(firstPeriod + 1 + Trend.POINTS - Series.present(), 0, Trend.POINTS));
     }
 
     /** Adds up the shares of those servers. Their periods do not begin together, which blurs a point into its neighbour. */
     public static Trend.Reply gather(Calls calls, String connector, Collection<String> servers) {
         Map<String, Share> shares = calls.answers(servers, server -> calls.call(server, SHARE, connector, PATIENCE));
+        int unknown = shares.size() < servers.size()
+                ? Trend.POINTS
+                : shares.values().stream().mapToInt(Share::unknown).max().orElse(0);
         return new Trend.Reply(
                 connector,
                 Trend.SECONDS_APART,
@@ -105,7 +123,7 @@ public final class Trends {
                                 .filter(share -> !share.periods.isEmpty())
                                 .map(share -> share.periods.get(point))
                                 .reduce(Period.NONE, Period::plus)
-                                .point())
+                                .point(point >= unknown))
                         .toList(),
                 servers.stream().filter(server -> !shares.containsKey(server)).toList());
     }
