@@ -8,6 +8,7 @@ import dev.tidelock.client.Seek;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.server.Http.Answer;
@@ -92,6 +93,21 @@ class SeeksTest {
         take(name, "slow", 1, 4);
         take(name, "billing", 1, where.isEmpty() ? 7 : 4);
         awaitOldest(name, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oldest", "2001-01-01T00:00:00Z"})
+    void theItemsOfAnEarlierLogAreNotTakenForThisOnes(String to) {
+        String name = "afresh" + to.length();
+        deploy(name, "1h");
+        offsets(0, 3).forEach(offset -> put(name, offset + 1, "'old'"));
+        take(name, "billing", 1, 3);
+        cluster.admin().undeploy(new Undeploy(name, true));
+        deploy(name, "1h");
+        offsets(0, 4).forEach(offset -> put(name, offset + 4, "'new'"));
+
+        seek(name, "billing", "'" + to + "'");
+        assertThat(read(name, "billing", 7)).containsExactly(0L, 1L, 2L, 0L, 1L, 2L, 3L);
     }
 
     @Test

@@ -345,6 +345,11 @@ final class Subscribers implements Dispenser, Cursors {
     }
 
     @Override
+    public @Nullable Value oldestItem(Runnable again) {
+        return reader.at(items.start(), again);
+    }
+
+    @Override
     public long next() {
         return items.end();
     }

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.port;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Seek;
@@ -55,6 +57,9 @@ final class KeptOffsets {
     private long leastWanted;
     private boolean rises;
 
+    /** An earlier log's items have offsets too, but came before this log's oldest. Null until that has been read. */
+    private @Nullable Long oldestMillis;
+
     private @Nullable Chunk knownChunk;
     private long knownOrigin;
 
@@ -74,6 +79,13 @@ final class KeptOffsets {
             last = lastGapEnd = FOREIGN;
             rises = true;
         }
+        if (oldestMillis == null && seq < ledger.nextSeq() && cursors.oldest() < cursors.next()) {
+            Value oldest = cursors.oldestItem(again);
+            if (oldest == null) {
+                return false;
+            }
+            oldestMillis = LogItems.epochMillis(oldest);
+        }
         while (seq < ledger.nextSeq()) {
             List<Effect> outcomes = outcomesFromSeq(again);
             if (outcomes == null || !outcomes.stream().allMatch(outcome -> pass(outcome, again))) {
@@ -89,14 +101,14 @@ final class KeptOffsets {
     }
 
     /** Whether the seek asks for a kept item that the log has dropped. */
-    boolean hasOnlyCopies() {
+    boolean hasOnlyCopies(Cursors.Finding finding) {
         return switch (seek.to()) {
-            case OLDEST -> leastWanted < cursors.oldest();
+            case OLDEST, TIME -> finding instanceof Cursors.Found && leastWanted < cursors.oldest();
             case OFFSET ->
                 first == seek.number()
                         && first < cursors.oldest()
                         && (first == least || (lastGapEnd <= first && last + 1 >= cursors.oldest()));
-            case NEWEST, TIME -> false;
+            case NEWEST -> false;
         };
     }
 
@@ -162,7 +174,9 @@ final class KeptOffsets {
 
     private long offsetOf(Value item) {
         long offset = LogItems.isOne(item) ? LogItems.offset(item) : FOREIGN;
-        return offset < cursors.next() ? offset : FOREIGN;
+        boolean isInRange = offset >= cursors.oldest() && offset < cursors.next();
+        boolean isEarlier = isInRange && LogItems.epochMillis(item) < requireNonNull(oldestMillis);
+        return offset >= cursors.next() || isEarlier ? FOREIGN : offset;
     }
 
     private void note(long offset) {

@@ -66,18 +66,19 @@ final class Seeking {
         }
     }
 
-    /** Any other seek that finds its offset has all later items in the log. */
+    /** Any other seek that finds its offset has all later items in the log. A time before its first may ask for those of its predecessor. */
     private boolean mayLackKeptItems(Cursors.Finding finding) {
         return seek.acknowledges()
                 && switch (finding) {
-                    case Cursors.Found _ -> seek.to() == Seek.Target.OLDEST;
+                    case Cursors.Found(long offset) ->
+                        seek.to() == Seek.Target.OLDEST || (seek.to() == Seek.Target.TIME && offset == 0);
                     case Cursors.Refused refused -> refused.problem() == Problem.GONE;
                 };
     }
 
     private void conclude(long current, Cursors.Finding finding) {
         boolean isScanned = mayLackKeptItems(finding);
-        if (isScanned && kept.hasOnlyCopies()) {
+        if (isScanned && kept.hasOnlyCopies(finding)) {
             KeptOffsets.Move move = kept.sparing();
             if (move == null) {
                 refuse(kept.wouldDrop());

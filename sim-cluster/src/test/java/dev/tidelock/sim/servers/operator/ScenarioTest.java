@@ -39,9 +39,10 @@ class ScenarioTest {
         Scenario.play(stage -> {
             Tenant tenant = stage.tenants.getFirst();
             List<Answer<Deploy.Reply>> deploys = new ArrayList<>();
-            for (int eighths = 0; eighths < 40; eighths++) {
+            // The window is narrow, so the moments between are tried too, until a deploy has been overtaken.
+            for (int round = 0; round < 40 || (round < 400 && deploys.stream().noneMatch(Answer::isUnknown)); round++) {
                 stage.inBackground(() -> deploys.add(tenant.deploy(Shape.FREE, true)));
-                stage.world.sleep(eighths * stage.world.mix.commitNanos() / 8);
+                stage.world.sleep((10L * (round % 40) + round / 40) * stage.world.mix.commitNanos() / 80);
                 stage.inBackground(tenant::describe);
                 var _ = tenant.undeploy(true, false);
                 var _ = new Healing(stage).run();
