@@ -2,7 +2,7 @@
 """Whichever kind of state fills a disk, neighbours go on, the server restarts, and the room can be freed. Needs root.
 
 One server has a heap of 4 GiB and a volume of --disk MB. A connector of the kind --way gets items until it is held
-back. Another queue then passes 150 MB. After a restart, a purge or `undeploy --force` must give half the disk back.
+back. Another queue then passes 150 MB. After a restart, a purge or `undeploy --force` must give most of the disk back.
 `--release` is the folder of release 0.6.0, built. That fills the disk, which then gets 50 MB more for this release."""
 
 import base64
@@ -86,7 +86,7 @@ def case() -> Verdict:
         c.launch(0, [])
         started = until(lambda: c.take("busy/out", "probe", 1, timeoutMs=0).status in (200, 409), 60)
         emptied = started and empty(c, args.way)
-        returns = emptied and until(lambda: free() > args.disk // 2, 90)
+        returns = emptied and until(lambda: free() > args.disk * 3 // 4, 90)
         right = (passed or bool(args.release)) and returns and churn(c, "after", 10)
         return right, f"it restarted: {started}; it was emptied: {emptied}; {free()} MiB are free"
 

@@ -3,7 +3,7 @@ package dev.tidelock.replication.host;
 import dev.tidelock.net.Loop;
 
 /**
- * Gives disk space back when the log alone would not. Only a snapshot frees chunks and records, and a copy that drains a backlog
+ * Gives disk space back when the log alone would not. Only a snapshot frees chunks, records and the last snapshot, and a copy that drains a backlog
  * or has fallen quiet may never log enough for the next. So this asks {@link Snapshots} for one. Each round also trims the files that
  * wait to be written over. It belongs to the loop.
  */
@@ -22,6 +22,9 @@ final class Compaction {
     private final Loop.Alarm alarm;
     private long deliveredBytes;
     private int roundsWithUnusedChunks;
+
+    /** Since it last measured a snapshot, counting from the first that applied a record. */
+    private int unmeasuredRounds;
 
     Compaction(Run run, Snapshots snapshots, Applier applier) {
         this.run = run;
@@ -48,16 +51,32 @@ final class Compaction {
     private void endRound(boolean hasUnusedChunks) {
         long snapshotAfterBytes = run.setting.options.snapshotAfterBytes();
         boolean quiet = snapshots.deliveredBytes() - deliveredBytes <= snapshotAfterBytes / QUIET_ROUNDS;
+        unmeasuredRounds += unmeasuredRounds > 0 || snapshots.deliveredBytes() > deliveredBytes ? 1 : 0;
         deliveredBytes = snapshots.deliveredBytes();
         roundsWithUnusedChunks = hasUnusedChunks ? roundsWithUnusedChunks + 1 : 0;
         boolean shrinksLog = quiet && run.storage.log().bytesAfter(0) > snapshotAfterBytes / 4;
-        if (shrinksLog
-                || roundsWithUnusedChunks
-                        >= Math.clamp(snapshots.lastBytes() / SNAPSHOT_BYTES_PER_ROUND, 1, MOST_ROUNDS)) {
-            if (snapshots.takeEarly(applier.deliveredIndex(), shrinksLog)) {
-                roundsWithUnusedChunks = 0;
-            }
+        long dueRounds = Math.clamp(snapshots.lastBytes() / SNAPSHOT_BYTES_PER_ROUND, 1, MOST_ROUNDS);
+        if (shrinksLog || roundsWithUnusedChunks >= dueRounds) {
+            takeSnapshot(shrinksLog);
         }
+        boolean lastMatters = run.setting.shortOfSpace && snapshots.lastBytes() > snapshotAfterBytes / 4;
+        if (lastMatters && unmeasuredRounds >= dueRounds && snapshots.measure(this::takeIfSmaller)) {
+            unmeasuredRounds = 0;
+        }
+    }
+
+    private void takeIfSmaller(long bytes) {
+        if (bytes < snapshots.lastBytes() / 8 * 7 && !takeSnapshot(true)) {
+            unmeasuredRounds = 1;
+        }
+    }
+
+    private boolean takeSnapshot(boolean shrinksLog) {
+        boolean taken = snapshots.takeEarly(applier.deliveredIndex(), shrinksLog);
+        if (taken) {
+            roundsWithUnusedChunks = 0;
+        }
+        return taken;
     }
 
     void close() {

@@ -104,6 +104,38 @@ final class Snapshots {
         return possible;
     }
 
+    /** Finds out how large a snapshot would be now, and gives that to a listener on the loop. Returns false if it cannot now. */
+    boolean measure(LongConsumer listener) {
+        if (taking || fetch.isUnderWay()) {
+            return false;
+        }
+        taking = true;
+        long delivered = deliveredBytes;
+        run.onMachineStrand(() -> {
+            if (!run.setting.machine.canSnapshot()) {
+                run.post(() -> taking = false);
+                return;
+            }
+            StateMachine.Snapshot state = run.setting.machine.snapshot();
+            run.offLoop(writer, () -> {
+                long bytes = measure(state, delivered);
+                run.post(() -> {
+                    taking = false;
+                    listener.accept(bytes);
+                });
+            });
+        });
+        return true;
+    }
+
+    private long measure(StateMachine.Snapshot state, long delivered) throws IOException {
+        var counter = new CountingOutputStream(OutputStream.nullOutputStream());
+        state.writeTo(counter);
+        long bytes = counter.getCount();
+        run.post(() -> noteSize(bytes, delivered));
+        return bytes;
+    }
+
     /** A hollow copy keeps the snapshot that it fetched. It may have to name its last entry to a copy whose log ends soon after. */
     private boolean canTake(long index) {
         return !taking && index >= run.raft.baseIndex() && !run.raft.hollow().lacksChunks();
@@ -188,10 +220,7 @@ final class Snapshots {
         if (run.setting.nextSnapshotBytes <= Math.max(LEFT_BYTES, run.setting.freeBytes - LEFT_BYTES)) {
             return;
         }
-        var counter = new CountingOutputStream(OutputStream.nullOutputStream());
-        state.writeTo(counter);
-        long bytes = counter.getCount();
-        run.post(() -> noteSize(bytes, delivered));
+        long bytes = measure(state, delivered);
         store.trimSpare(false);
         long freeBytes = run.setting.environment.disk().freeBytes(run.setting.directory);
         if (bytes > Math.max(LEFT_BYTES, freeBytes - LEFT_BYTES)) {

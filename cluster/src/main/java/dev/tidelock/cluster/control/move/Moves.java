@@ -247,10 +247,11 @@ public final class Moves {
                     leaders.call(from, Exports.COUNT, new Queries.PartOf(from, id), LOOK_PATIENCE).all().stream()
                             .mapToLong(Stock::diskBytes)
                             .sum();
-            shortages = DiskRoom.shortages(writer.committed(), calls, ImmutableTable.of(to, from, diskBytes));
+            Map<Integer, Long> heapBytes = Map.of(to, spaces.getFirst().usedBytes());
+            shortages = DiskRoom.shortages(writer.committed(), calls, ImmutableTable.of(to, from, diskBytes), heapBytes);
             if (shortages.isEmpty()) {
                 shortages = rollouts.room.reserve(
-                        deployment.name(), id, Map.of(to, spaces.getFirst().usedBytes()));
+                        deployment.name(), id, heapBytes);
             }
         } catch (ClusterException e) {
             throw Waiting.stopping() || e.kind() == ClusterException.Kind.REFUSED

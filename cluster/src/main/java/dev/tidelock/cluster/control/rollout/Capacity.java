@@ -20,8 +20,8 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
         calls.all(layout.shards(), shard -> room.space(shard, layout.id()));
     }
 
-    static void requireDisks(String name, Catalog catalog, Calls calls, Table<Integer, Integer, Long> bytes) {
-        List<String> fullDisks = DiskRoom.shortages(catalog, calls, bytes);
+    static void requireDisks(String name, Catalog catalog, Calls calls, Table<Integer, Integer, Long> bytes, Map<Integer, Long> heapBytes) {
+        List<String> fullDisks = DiskRoom.shortages(catalog, calls, bytes, heapBytes);
         if (!fullDisks.isEmpty()) {
             throw Refusals.of(
                     "the change to " + name + " would fill a disk", fullDisks, "make room, or take some items first");
@@ -31,7 +31,6 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
     /** Sets the memory aside that the new parts need. They replace those of the first source. */
     void reserve(Consignments consignments, List<Layout> sources) {
         Layout source = sources.getFirst();
-        requireDisks(name, writer.committed(), calls, consignments.diskBytes());
         Map<Integer, Space> spaces = new HashMap<>();
         IntFunction<Space> space = shard -> spaces.computeIfAbsent(shard, _ -> room.space(shard, source.id()));
         requireHandover(consignments, space);
@@ -41,6 +40,7 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
                         .skip(1)
                         .mapToLong(other -> room.space(shard, other.id()).usedBytes())
                         .sum());
+        requireDisks(name, writer.committed(), calls, consignments.diskBytes(), needs);
         List<String> shortages = room.reserve(name, source.id(), needs);
         if (!shortages.isEmpty()) {
             throw Refusals.of(

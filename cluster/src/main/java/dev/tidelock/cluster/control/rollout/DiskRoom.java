@@ -13,9 +13,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Finds the disks that cannot take the chunks of a move or a change. That must be known before, since a copy is never called off. */
+/** Finds the disks that cannot take what a move or a change brings. That must be known before, since a copy is never called off. */
 public final class DiskRoom {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** The reserve has room for so much. */
+    private static final long SMALL_BYTES = 32 << 20;
 
     private DiskRoom() {}
 
@@ -23,10 +26,18 @@ public final class DiskRoom {
      * In words. A server that does not answer is left out: it catches up, or is replaced, like any copy that is behind.
      *
      * @param bytes by the shard that gets them and the one that has them
+     * @param heapBytes by shard, what else it gets. That goes into its log, and then into a snapshot.
      */
-    public static List<String> shortages(Catalog catalog, Calls calls, Table<Integer, Integer, Long> bytes) {
+    public static List<String> shortages(
+            Catalog catalog, Calls calls, Table<Integer, Integer, Long> bytes, Map<Integer, Long> heapBytes) {
         Map<String, Long> needs = new TreeMap<>();
         Map<String, Integer> shards = new HashMap<>();
+        heapBytes.forEach((to, sent) -> {
+            for (String server : sent > SMALL_BYTES ? holders(catalog, to) : List.<String>of()) {
+                needs.merge(server, 2 * (sent - SMALL_BYTES), Long::sum);
+                shards.put(server, to);
+            }
+        });
         bytes.rowMap()
                 .forEach((to, sources) -> sources.forEach((from, sent) -> {
                     for (String server : holders(catalog, to)) {

@@ -48,6 +48,7 @@ public final class JointStart {
         Catalog catalog = writer.committed();
         Map<String, Consignments> heirs = new TreeMap<>();
         Table<Integer, Integer, Long> diskBytes = TreeBasedTable.create();
+        Map<Integer, Long> heapBytes = new TreeMap<>();
         Maps.filterKeys(definitions, name -> !legacyOf(name).stocks.isEmpty()).forEach((name, definition) -> {
             legacyOf(name).requireFit(name, definition, catalog.level());
             // A shard that is yet to be made cannot be asked.
@@ -55,6 +56,7 @@ public final class JointStart {
                     .allMatch(part -> catalog.shards().get(part.shard()) != null)) {
                 Consignments consignments = legacyOf(name).consignTo(definition);
                 heirs.put(name, consignments);
+                consignments.needs(_ -> Long.MAX_VALUE).forEach((to, bytes) -> heapBytes.merge(to, bytes, Long::sum));
                 consignments
                         .diskBytes()
                         .rowMap()
@@ -62,7 +64,7 @@ public final class JointStart {
                                 (from, bytes) -> diskBytes.row(to).merge(from, bytes, Long::sum)));
             }
         });
-        Capacity.requireDisks(whole, catalog, calls, diskBytes);
+        Capacity.requireDisks(whole, catalog, calls, diskBytes, heapBytes);
         try {
             calls.all(List.copyOf(heirs.entrySet()), heir -> {
                 new Capacity(heir.getKey(), writer, calls, rollouts.room)
