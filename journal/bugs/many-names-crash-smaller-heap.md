@@ -6,9 +6,10 @@
 
 **Fix.** Both go to shelves too, and count towards what a leader needs to run the part. A queue lies there as a row, and an effect on it brings back only that one.
 A leader that has the room brings all back, and otherwise the part sleeps. A rehearsal leaves such parts out.
+Reading the code showed the same for the clients of ports, which now go to shelves in the same way.
 
 **Tests.** `SmallerHeapTest`.
 
-**Costs.** None within a copy's share of the heap. A purge keeps a log's filters, so it is refused while they do not fit, and `undeploy --force` is the way out.
+**Costs.** None within a copy's share of the heap. A purge keeps a log's filters and all clients, so it is refused while they do not fit, and `undeploy --force` is the way out.
 
 The same tester reached 550,980 names on three heaps of 4 GiB, where the limits said 700,000. That figure had been worked out and never run, and the limits now give one that was reached.

@@ -11,10 +11,13 @@ import java.util.function.Predicate;
  * @param shelved for each keyed buffer with a table on shelves, its share of all that this heap can hand over.
  */
 public record Space(long usedBytes, long roomBytes, Map<String, Double> shelved) {
+    /** Among the {@link #shelved}, the clients of all ports. They are always carried. */
+    public static final String CLIENTS = "its clients";
+
     /** A move or a change brings the rows of the buffers that it carries back into this heap, wherever they go. */
     public boolean canHandOver(Predicate<String> buffers) {
         return shelved.entrySet().stream()
-                        .filter(share -> buffers.test(share.getKey()))
+                        .filter(share -> share.getKey().equals(CLIENTS) || buffers.test(share.getKey()))
                         .mapToDouble(Map.Entry::getValue)
                         .sum()
                 <= 1;

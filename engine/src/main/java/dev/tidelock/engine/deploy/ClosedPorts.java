@@ -40,6 +40,7 @@ public final class ClosedPorts {
         BiConsumer<EndStore, Consumer<Effect>> change = (port, write) -> port.ledgers().stream()
                 .filter(ledger -> ledger.client().equals(client))
                 .filter(ledger -> Math.min(seq, ledger.nextSeq() - 1) > ledger.done())
+                .toList()
                 .forEach(ledger -> write.accept(
                         new Effect.Done(port.index(), ledger.lane(), Math.min(seq, ledger.nextSeq() - 1))));
         ended(part)

@@ -1,5 +1,9 @@
 package dev.tidelock.engine.part;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import dev.tidelock.engine.store.PartStore;
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.search.Step;
@@ -207,16 +211,18 @@ public final class Budget {
     }
 
     /** For a deployment whose contents take so many bytes here. What a move or a change brings may pass the limit until it is sealed. */
-    public Space space(long usedBytes, List<KeyedStore> keyed) {
+    public Space space(long usedBytes, @Nullable PartStore part) {
         long mostBytes = limitBytes * 3 / 2;
+        Map<String, Long> excessBytes = new HashMap<>();
+        if (part != null) {
+            part.keyed().forEach(table -> excessBytes.put(table.buffer.name(), table.excessBytes()));
+            excessBytes.put(Space.CLIENTS, part.excessOfClients());
+            excessBytes.values().removeIf(bytes -> bytes == 0);
+        }
         return new Space(
                 usedBytes,
                 Math.max(usedBytes, mostBytes - Math.max(0, whole.usedBytes() - usedBytes)),
-                keyed.stream()
-                        .filter(rows -> rows.excessBytes() > 0)
-                        .collect(Collectors.toMap(
-                                rows -> rows.buffer.name(),
-                                rows -> (double) rows.excessBytes() / Math.max(1, mostBytes))));
+                Map.copyOf(Maps.transformValues(excessBytes, bytes -> (double) bytes / Math.max(1, mostBytes))));
     }
 
     Pool pool(Kind kind) {

@@ -26,7 +26,7 @@ record Remains(Operation operation, long generation, Ledger ledger) {
             End end = stored.end();
             for (Ledger ledger : end.kind() == kind && end.name().equals(port) ? stored.ledgers() : List.<Ledger>of()) {
                 if (ledger.client().equals(client)) {
-                    return new Remains(operation, stored.generations().of(ledger.lane()), ledger);
+                    return new Remains(operation, stored.generations().of(ledger.lane()), stored.ledger(ledger.lane()));
                 }
             }
         }

@@ -46,7 +46,7 @@ public record Sealing(LivePart part, BooleanSupplier allowed) {
     /** Seals one ledger after another, and then runs {@code finished}. */
     public void sealAll(Runnable finished) {
         Queue<Ledger> ledgers = new ArrayDeque<>();
-        part.store.ends().forEach(end -> ledgers.addAll(end.ledgers()));
+        part.store.ends().forEach(end -> ledgers.addAll(end.ledgersInHeap()));
         if (!ledgers.isEmpty()) {
             // A new leader has no host yet.
             part.context.timers.after(0, () -> sealEach(ledgers, finished));
@@ -139,7 +139,7 @@ public record Sealing(LivePart part, BooleanSupplier allowed) {
         private boolean hasSeveralReaders() {
             return part.store.ends().stream()
                             .filter(end -> end.end().kind() == End.Kind.TAKE)
-                            .flatMap(end -> end.ledgers().stream().limit(2))
+                            .flatMap(end -> end.ledgersInHeap().stream().limit(2))
                             .limit(2)
                             .count()
                     > 1;

@@ -85,7 +85,7 @@ final class AssembledPart {
         this.endedBytes = ended ? Weight.ofEnded(store) : halted ? weight() - store.sharedBytes() : 0;
         this.asleep = !ended && (halted || !partMemory.admit(store.part(), store.excessBytes()));
         if (!asleep && !ended) {
-            store.keyed().forEach(KeyedStore::unshelve);
+            store.unshelve();
             addRegions();
         }
         buffers = new Buffers(live, ends);

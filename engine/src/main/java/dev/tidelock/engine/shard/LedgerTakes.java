@@ -20,7 +20,7 @@ record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger, lo
                 .flatMap(part -> part.ends().stream()
                         .filter(end -> end.end().kind() == End.Kind.TAKE
                                 && end.end().name().equals(port))
-                        .flatMap(end -> end.ledgers().stream()
+                        .flatMap(end -> end.ledgersInHeap().stream()
                                 .filter(ledger -> ledger.client().equals(client))
                                 .map(ledger -> new LedgerTakes(
                                         store,

@@ -325,7 +325,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public long roomBytes() {
-        return budget.space(0, List.of()).roomBytes();
+        return budget.space(0, null).roomBytes();
     }
 
     @Override
@@ -438,12 +438,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public Space space(long deployment) {
         AssembledPart part = parts.get(deployment);
         if (part == null) {
-            return budget.space(0, List.of());
+            return budget.space(0, null);
         }
         long usedBytes = part.live.isAlive() && !part.asleep
                 ? part.live.account.storedBytes()
                 : part.weight() - part.store.sharedBytes();
-        return budget.space(usedBytes, part.store.keyed());
+        return budget.space(usedBytes, part.store);
     }
 
     @Override

@@ -76,11 +76,11 @@ public final class BackupReader {
     /** Their sessions end with the old cluster, so a saved take would get items that nobody waits for. */
     private static void withdrawRequests(PartStore part) {
         for (EndStore end : part.ends()) {
-            for (Ledger ledger : end.ledgers()) {
-                for (Effect.Await run : List.copyOf(ledger.savedRequests())) {
-                    part.apply(new Effect.Withdraw(run.end(), run.lane(), run.firstSeq(), run.lastSeq()));
-                }
-            }
+            end.ledgers().stream()
+                    .flatMap(ledger -> ledger.savedRequests().stream())
+                    .toList()
+                    .forEach(run ->
+                            part.apply(new Effect.Withdraw(run.end(), run.lane(), run.firstSeq(), run.lastSeq())));
         }
     }
 }

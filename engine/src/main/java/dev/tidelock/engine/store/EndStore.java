@@ -1,5 +1,10 @@
 package dev.tidelock.engine.store;
 
+import java.util.Iterator;
+import java.util.AbstractCollection;
+import java.io.IOException;
+import dev.tidelock.engine.SpillSpace;
+import com.google.common.collect.Iterators;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +39,9 @@ public final class EndStore {
     private long contentStep;
     private Effect.@Nullable Credit credit;
 
+    /** Null unless this copy's heap was too small for its clients. An effect on one of these brings it back among the {@link #ledgers}. */
+    private @Nullable LedgerShelves shelved;
+
     /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
     private @Nullable Ledger first;
 
@@ -64,7 +72,7 @@ public final class EndStore {
                 .filter(items -> items.size() > 0)
                 .distinct()
                 .forEach(items -> items.forEachLoose(work));
-        ends.forEach(end -> end.ledgers().forEach(ledger -> takes.accept(ledger, work)));
+        ends.forEach(end -> end.ledgersInHeap().forEach(ledger -> takes.accept(ledger, work)));
         ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
     }
 
@@ -106,16 +114,78 @@ public final class EndStore {
         return end;
     }
 
+    /** In a part that does not run, some may be copies that are read from shelves. {@link #ledger} gives the true one. */
     public Collection<Ledger> ledgers() {
+        LedgerShelves shelves = shelved;
+        if (shelves == null) {
+            return ledgers.values();
+        }
+        return new AbstractCollection<>() {
+            @Override
+            public Iterator<Ledger> iterator() {
+                return Iterators.concat(
+                        ledgers.values().iterator(), shelves.copies().iterator());
+            }
+
+            @Override
+            public int size() {
+                return ledgers.size() + shelves.size();
+            }
+        };
+    }
+
+    public Collection<Ledger> ledgersInHeap() {
         return ledgers.values();
     }
 
+    /** What the others would take of the heap. */
+    long shelvedBytes() {
+        return shelved == null ? 0 : shelved.heapBytes();
+    }
+
+    /** Those that could go to shelves. */
+    List<Ledger> lightLedgers() {
+        return shelved == null && ledgers.size() < LedgerShelves.FEWEST
+                ? List.of()
+                : ledgers.values().stream().filter(LedgerShelves::isLight).toList();
+    }
+
+    void shelveLedgers(SpillSpace space) throws IOException {
+        List<Ledger> light = lightLedgers();
+        if (light.isEmpty()) {
+            return;
+        }
+        LedgerShelves shelves = shelved == null ? new LedgerShelves() : shelved;
+        shelved = shelves;
+        first = null;
+        for (Ledger ledger : light) {
+            shelves.add(ledger);
+            ledgers.remove(ledger.lane());
+            ledger.unlistSealed();
+        }
+        shelves.write(space);
+    }
+
+    void unshelveLedgers() {
+        if (shelved != null) {
+            shelved.lanes().forEach(this::takeFromShelf);
+            shelved = null;
+        }
+    }
+
+    private Ledger takeFromShelf(int lane) {
+        Ledger ledger = requireNonNull(shelved).remove(lane, sharing, keptChunks);
+        ledgers.put(lane, ledger);
+        return ledger;
+    }
+
     public Ledger ledger(int lane) {
-        return first != null && first.lane() == lane ? first : requireNonNull(ledgers.get(lane));
+        Ledger ledger = first != null && first.lane() == lane ? first : ledgers.get(lane);
+        return ledger == null ? takeFromShelf(lane) : ledger;
     }
 
     public boolean hasLedger(int lane) {
-        return ledgers.containsKey(lane);
+        return ledgers.containsKey(lane) || (shelved != null && shelved.has(lane));
     }
 
     /** Whether this is a port, and that is the next operation of one of its clients. */
@@ -149,7 +219,7 @@ public final class EndStore {
 
     /** Whether this is a port that has something of its clients to pass on. */
     public boolean remembersClients() {
-        return !ledgers.isEmpty() || hasRetiredNames() || (generations != null && generations.remembersErasedNames());
+        return !ledgers().isEmpty() || hasRetiredNames() || (generations != null && generations.remembersErasedNames());
     }
 
     public Items items() {
@@ -191,7 +261,10 @@ public final class EndStore {
     public void describe(long firstIndex, Consumer<Effect> out) {
         switch (end.kind()) {
             case PUT, TAKE -> {
-                ledgers().forEach(ledger -> ledger.describe(out));
+                ledgersFor(out).forEach(ledger -> ledger.describe(out));
+                if (out instanceof StoreCopy copy && shelved != null) {
+                    copy.target().end(index).shelved = shelved.copy();
+                }
                 describeRunsOfNames(out);
                 describeRequestsAndGenerations(out);
             }
@@ -216,6 +289,11 @@ public final class EndStore {
         describeRunsOfNames(out);
     }
 
+    /** A copy of the store shares the shelves. */
+    private Collection<Ledger> ledgersFor(Consumer<Effect> out) {
+        return out instanceof StoreCopy ? ledgersInHeap() : ledgers();
+    }
+
     private void describeRunsOfNames(Consumer<Effect> out) {
         if (retired != null) {
             retired.describeRuns(index, out);
@@ -231,7 +309,7 @@ public final class EndStore {
     }
 
     private void describeRequestsAndGenerations(Consumer<Effect> out) {
-        for (Ledger ledger : ledgers()) {
+        for (Ledger ledger : ledgersFor(out)) {
             ledger.savedRequests().forEach(out);
             ledger.savedPlace().ifPresent(out);
         }
@@ -252,9 +330,9 @@ public final class EndStore {
     }
 
     void forget(int lane) {
-        Ledger gone = ledgers.remove(lane);
-        if (gone != null) {
-            gone.unlistSealed();
+        if (hasLedger(lane)) {
+            ledger(lane).unlistSealed();
+            ledgers.remove(lane);
         }
         generations().forget(lane);
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();

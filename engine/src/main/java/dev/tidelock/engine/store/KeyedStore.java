@@ -236,8 +236,8 @@ public final class KeyedStore {
                 + (log != null && log.hasShelves() ? log.heapBytes() : 0);
     }
 
-    /** For a leader that has room for the {@link #excessBytes}, before it runs the buffer. Rows are read from their shelves as they are needed. */
-    public void unshelve() {
+    /** Rows stay on their shelves, and are read as they are needed. */
+    void unshelve() {
         queues.unshelve();
         if (log != null) {
             log.unshelve();

@@ -224,7 +224,18 @@ public final class PartStore {
 
     /** See {@link KeyedStore#excessBytes}. */
     public long excessBytes() {
-        return keyed.stream().mapToLong(KeyedStore::excessBytes).sum();
+        return excessOfClients() + keyed.stream().mapToLong(KeyedStore::excessBytes).sum();
+    }
+
+    /** The same for the clients that lie on shelves. A leader's lane takes about twice as much as the ledger itself. */
+    public long excessOfClients() {
+        return 3 * ends.stream().mapToLong(EndStore::shelvedBytes).sum();
+    }
+
+    /** For a leader that has room for the {@link #excessBytes}, before it runs the part. */
+    public void unshelve() {
+        ends.forEach(EndStore::unshelveLedgers);
+        keyed.forEach(KeyedStore::unshelve);
     }
 
     public long sharedBytes() {

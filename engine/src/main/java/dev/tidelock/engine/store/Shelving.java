@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Puts a store's loose items, outcomes and tables on {@linkplain Shelf shelves} when, with their objects, they take more of the heap than it may have.
+ * Puts a store's loose items, outcomes, clients and tables on {@linkplain Shelf shelves} when, with their objects, they take more of the heap than it may have.
  * That is no change of durable state: they are still loose, and a leader seals them as it would others.
  */
 final class Shelving {
@@ -52,7 +52,8 @@ final class Shelving {
                 store.parts().stream().flatMap(part -> part.ends().stream()).toList();
         Census census = new Census();
         ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(census));
-        ends.forEach(end -> end.ledgers().forEach(census::add));
+        ends.forEach(end -> end.ledgersInHeap().forEach(census::add));
+        ends.forEach(end -> census.heapBytes += (long) LedgerShelves.LEDGER_BYTES * end.lightLedgers().size());
         List<KeyedStore> tables =
                 store.parts().stream().flatMap(part -> part.keyed().stream()).toList();
         tables.forEach(census::add);
@@ -70,7 +71,8 @@ final class Shelving {
                 for (ValueRing values : end.items().looseRings()) {
                     values.shelve(stays, space);
                 }
-                for (Ledger ledger : end.ledgers()) {
+                end.shelveLedgers(space);
+                for (Ledger ledger : end.ledgersInHeap()) {
                     ledger.shelve(stays, space);
                 }
             }
@@ -90,6 +92,7 @@ final class Shelving {
                         * (Items.OVERHEAD_BYTES
                                 + Ledger.OUTCOME_BYTES * (run.sinks().size() + 1L));
             case Effect.Row change -> ROW_BYTES + change.row().heapItems.size() * Items.OVERHEAD_BYTES;
+            case Effect.AddClient _ -> LedgerShelves.LEDGER_BYTES;
             case Effect.OnQueue _ -> QUEUE_BYTES;
             case Effect.Unseal unseal -> unseal.items().size() * Items.OVERHEAD_BYTES;
             case Effect.Prepare prepare -> {

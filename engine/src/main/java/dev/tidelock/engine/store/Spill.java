@@ -81,7 +81,7 @@ public final class Spill {
         if (end.items().size() > 0 && visited.add(end.items())) {
             end.items().looseRings().forEach(values -> values.forEachKept(work));
         }
-        end.ledgers()
+        end.ledgersInHeap()
                 .forEach(ledger ->
                         ledger.shelvedPages().forEach(page -> page.shelf.kept().forEach(work)));
     }
@@ -97,7 +97,7 @@ public final class Spill {
         for (PartStore part : store.parts()) {
             if ((part.stage() == Stage.DISCARDED) == ended) {
                 EndStore.forEachValue(part.ends(), Ledger::forEachValue, once);
-                part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
+                part.ends().forEach(end -> end.ledgersInHeap().forEach(ledger -> ledger.forEachSavedPut(once)));
                 part.ends().forEach(end -> forEachKeptByShelves(end, visited, once));
                 part.keyed().forEach(buffer -> buffer.rows().inHeap().forEach(row -> row.heapItems.forEach(once)));
                 part.keyed().forEach(buffer -> buffer.queues().forEachLoose(once));

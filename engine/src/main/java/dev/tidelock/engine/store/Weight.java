@@ -41,7 +41,7 @@ public final class Weight {
         for (EndStore end : part.ends()) {
             Value content = end.content();
             bytes[0] += content == null ? 0 : content.heapBytes();
-            for (Ledger ledger : end.ledgers()) {
+            for (Ledger ledger : end.ledgersInHeap()) {
                 bytes[0] += CLIENT_BYTES + ledger.client().length() + ledger.heapBytes();
                 ledger.forEachSavedPut(value -> bytes[0] += value.heapBytes());
             }

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.model.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Queues by key and filters that a larger heap let in. */
+/** Queues by key, filters and clients that a larger heap let in. */
 class SmallerHeapTest {
     private static final String MAILBOX =
             "(in, out, unclaimed) { mailbox<\"value.to\", \"1h\", 1000>(in, out, unclaimed) }";
@@ -127,5 +128,50 @@ class SmallerHeapTest {
         reader.takeAll(2);
         disk.run(100);
         assertThat(reader.taken).singleElement().asString().contains("\"n7\"");
+    }
+
+    @Test
+    void clientsSleepOnShelvesAndKeepTheirOutcomesThroughAnUndeploy() throws IOException {
+        SteppedDisk disk = new SteppedDisk("(in, out) { fifo<9000>(in, out) }", "");
+        int clients = 1500;
+        disk.cluster.open("in").putAll(IntStream.range(0, 2 * clients).mapToObj(Service::item).toList());
+        takeOnce(disk, clients, 1);
+        restart(disk, SpillSpace.NONE, PartMemory.WITHOUT_EXCESS);
+        List<Stock> roomy = stocks(disk);
+
+        restart(disk, TINY, PartMemory.WITHOUT_EXCESS);
+        assertThat(disk.cluster.open("out", "c1").hears()).containsExactly("TOO_MANY");
+        assertThat(stocks(disk)).isEqualTo(roomy);
+        disk.cluster.host(0).engine.admin().limitMemory(1 << 20, 0);
+        assertThat(disk.cluster.host(0).engine.admin().space(1).canHandOver(_ -> false))
+                .isFalse();
+
+        restart(disk, TINY, PartMemory.ENDLESS);
+        List<List<Value>> taken = takeOnce(disk, clients, 2);
+        assertThat(taken.stream().flatMap(List::stream).distinct()).hasSize(2 * clients);
+        disk.cluster.elect(0);
+        disk.attach();
+        assertThat(takeOnce(disk, clients, 2)).isEqualTo(taken);
+
+        Service last = disk.cluster.open("out");
+        disk.cluster.open("in", "late").put(Service.item(-1));
+        last.take();
+        restart(disk, TINY, PartMemory.WITHOUT_EXCESS);
+        disk.cluster.host(0).engine.admin().retire(1, () -> {});
+        restart(disk, TINY, PartMemory.WITHOUT_EXCESS);
+        Service repeater = disk.cluster.openClosed("out", Operation.TAKE);
+        repeater.take();
+        disk.run(50);
+        assertThat(repeater.taken).containsExactly(Service.item(-1));
+    }
+
+    /** Each client asks for its first so many takes, which may be repeats. */
+    private static List<List<Value>> takeOnce(SteppedDisk disk, int clients, int count) {
+        List<Service> readers = IntStream.range(0, clients)
+                .mapToObj(number -> disk.cluster.open("out", "c" + number))
+                .toList();
+        readers.forEach(reader -> reader.takeAll(count));
+        disk.run(100);
+        return readers.stream().map(reader -> reader.taken).toList();
     }
 }

@@ -126,6 +126,11 @@ public final class Consignments {
         return needs;
     }
 
+    /** The old shards from which anything is carried over. */
+    public Set<Integer> sourceShards() {
+        return bytes.columnKeySet();
+    }
+
     /** By old shard, the buffers from which any item or subscriber is carried over. */
     public SetMultimap<Integer, String> carried() {
         return carried;

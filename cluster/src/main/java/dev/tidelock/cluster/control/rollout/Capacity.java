@@ -59,18 +59,17 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
     }
 
     private void requireHandover(Consignments consignments, IntFunction<Space> space) {
-        consignments
-                .carried()
-                .asMap()
-                .forEach((shard, buffers) -> requireHandover(name, space.apply(shard), buffers::contains));
+        for (int shard : consignments.sourceShards()) {
+            requireHandover(name, space.apply(shard), consignments.carried().get(shard)::contains);
+        }
     }
 
     public static void requireHandover(String name, Space source, Predicate<String> buffers) {
         if (!source.canHandOver(buffers)) {
             throw Refusals.of(
-                    name + " has more open groups, jobs, names or filters than its servers' heaps can carry over",
-                    source.shelved().keySet().stream().filter(buffers).sorted().toList(),
-                    "restart the servers with larger heaps, or purge those buffers; a log's filters go only with `undeploy --force`");
+                    name + " has more open groups, jobs, names, filters or clients than its servers' heaps can carry over",
+                    source.shelved().keySet().stream().filter(buffers.or(Space.CLIENTS::equals)).sorted().toList(),
+                    "restart the servers with larger heaps, or purge those buffers; filters and clients go only with `undeploy --force`");
         }
     }
 }
