@@ -42,7 +42,7 @@ final class Enclosure {
         }
         BacklogQuota quota = part.backlog;
         Set<String> areLong = new HashSet<>();
-        boolean lacksDisk = quota.historyLacksDisk();
+        boolean lacksDisk = quota.historyLacksDisk() || quota.growsIntoReserve();
         for (OwnEnd own : ends) {
             if (own instanceof BufferEnd end && quota.isLong(end.store)) {
                 areLong.add(end.buffer.name());

@@ -60,7 +60,7 @@ public final class CellEnd extends OwnEnd {
         /** It holds one value, so it is no hoarder. */
         @Override
         protected boolean hasRoom() {
-            return use.allows(0);
+            return use.allows(0) && !region.part.backlog.growsIntoReserve();
         }
 
         @Override

@@ -46,6 +46,7 @@ public final class BacklogQuota {
     private final long mostBytesForMoves;
     private final Quotas quotas;
     private final Chore review;
+    final ReserveUse reserve;
     private Runnable watcher = () -> {};
     private long bytes;
     private long partBytes;
@@ -67,6 +68,7 @@ public final class BacklogQuota {
 
     BacklogQuota(PartStore store, boolean isSpread, Quotas quotas, Consumer<Runnable> soon) {
         this.quotas = quotas;
+        this.reserve = new ReserveUse(quotas);
         this.isSpread = isSpread;
         review = new Chore(soon, () -> watcher.run());
         part = store.part();
@@ -204,7 +206,9 @@ public final class BacklogQuota {
 
     /** Whether that buffer meets a limit now, or would if the connector reached its own. */
     public boolean isLong(EndStore buffer) {
-        return (isLimited() && buffer.liveBytes() > shortBytes) || isTooMuchForDisk(buffer.diskBytes());
+        return (isLimited() && buffer.liveBytes() > shortBytes)
+                || isTooMuchForDisk(buffer.diskBytes())
+                || (growsIntoReserve() && buffer.liveBytes() > 0);
     }
 
     /** Null if that buffer may take new items. */
@@ -212,7 +216,7 @@ public final class BacklogQuota {
         if (bytes >= partBytes && buffer.liveBytes() > shortBytes) {
             return StorageLimit.MAX_BYTES;
         }
-        return isTooMuchForDisk(buffer.diskBytes()) ? StorageLimit.DISK : null;
+        return isTooMuchForDisk(buffer.diskBytes()) || growsIntoReserve() ? StorageLimit.DISK : null;
     }
 
     /** The limit that the whole connector is at. A part that has only used up its share is given another. */
@@ -269,6 +273,16 @@ public final class BacklogQuota {
 
     private boolean fillsDisk(long diskBytes) {
         return quotas.bufferDiskBytes() < LEAST_DISK_BYTES && isTooMuchForDisk(diskBytes);
+    }
+
+    /** See {@link ReserveUse}. Then none of its buffers takes a new item, and no cell a larger one. */
+    public boolean growsIntoReserve() {
+        return reserve.isTooMuch();
+    }
+
+    /** Of its buffers and its history. */
+    long bytes() {
+        return bytes;
     }
 
     /** Whether a disk is down to its reserve. */

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.part;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import dev.tidelock.engine.store.PartStore;
@@ -164,6 +165,13 @@ public final class Budget {
             noteNewLimit();
         }
         return quotas.setBufferDiskBytes(bufferDiskBytes);
+    }
+
+    /** To be called with all parts, after {@link #limitDisk} has left no allowance. */
+    public void weighReserve(Stream<LivePart> parts) {
+        quotas.addedBytes = parts.mapToLong(part -> part.backlog.reserve.weigh(
+                        part.backlog.bytes() + part.account.of(Kind.STATE).bytes()))
+                .sum();
     }
 
     private void noteNewLimit() {

@@ -13,8 +13,15 @@ public final class Quotas {
     /** The most that a part has held since all were last told. */
     private long mostHeldBytes;
 
+    /** How often that allowance has fallen to nothing. */
+    private long shortages;
+
+    /** The sum of the parts' {@link ReserveUse}s. */
+    long addedBytes;
+
     /** Returns whether some part may hold that much, so that every part's {@linkplain BacklogQuota#limit quota} must be told. */
     boolean setBufferDiskBytes(long bytes) {
+        shortages += bytes == 0 && bufferDiskBytes > 0 ? 1 : 0;
         bufferDiskBytes = bytes;
         boolean concernsAll = mostHeldBytes >= bytes;
         if (concernsAll) {
@@ -26,6 +33,10 @@ public final class Quotas {
     /** The deployments in whose connectors a limit is set or met, or that still have marks from one. */
     public Set<Long> concerned() {
         return concerned;
+    }
+
+    long shortages() {
+        return shortages;
     }
 
     long bufferDiskBytes() {

@@ -727,8 +727,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others) {
+        boolean concernsAll = budget.limitDisk(bufferDiskBytes);
+        if (bufferDiskBytes == 0) {
+            budget.weighReserve(alive().stream().map(part -> part.live));
+        }
         forEach(
-                budget.limitDisk(bufferDiskBytes)
+                concernsAll
                         ? alive()
                         : aliveOf(new TreeSet<>(Sets.union(budget.quotas.concerned(), others.keySet()))),
                 part -> part.live.backlog.limit(others.get(part.live.deployment())));

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.engine.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Chunk;
@@ -137,5 +138,32 @@ class FullDiskTest {
         disk.cluster.host(0).engine.admin().limitBacklogs(Long.MAX_VALUE, Map.of());
         disk.run(2000);
         assertThat(writer.completions()).isEqualTo(60_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shortBuffersTogetherStopGrowingAtAFullDiskAndGoOnOnceTakenFrom(boolean diskIsFreed) {
+        SteppedDisk disk = new SteppedDisk(
+                "(in[1..100], out[1..100]) { for i = 1..100 { fifo1(in[i], x[i]) fifo1(x[i], out[i]) } }", "");
+        Admin admin = disk.cluster.host(0).engine.admin();
+        Runnable isFull = () -> admin.limitBacklogs(0, Map.of());
+        List<Service> writers = new ArrayList<>();
+        for (int index = 1; index <= 100; index++) {
+            disk.run(10, isFull);
+            writers.add(disk.cluster.open("in[" + index + "]"));
+            writers.getLast().put(item(index));
+        }
+        disk.run(100, isFull);
+        assertThat(writers.stream().mapToInt(Service::completions).sum()).isBetween(40, 45);
+
+        if (diskIsFreed) {
+            admin.limitBacklogs(Long.MAX_VALUE, Map.of());
+            disk.run(100);
+        } else {
+            IntStream.rangeClosed(1, 100)
+                    .forEach(index -> disk.cluster.open("out[" + index + "]").take());
+            disk.run(500, isFull);
+        }
+        assertThat(writers).allMatch(writer -> writer.completions() == 1);
     }
 }
