@@ -729,12 +729,12 @@ The listed changes are **as strict** or stricter, but for these:
 
 The rest of `verify`'s changes since 44745ba7 have now been read too: its models, its search and the reference. They are as strict for the channels that existed. For the new ones they leave these gaps:
 
-| In | Gap |
-|---|---|
-| `KeyHomes` | Where a connector has a `cancel` or a `remove`, a bare string or number at any port counts as its own key. It is not judged at all without `--key`, or beside a pool whose id is not the key. |
-| `Context.olderItem` | A rack's order is judged only against steps with the same wires and no loss. The reference has the whole rule. |
-| `KeyedPorts` | Racks and cancellable buffers get only the search, and not the quick checks. |
-| `Failures` | Any item on its way to a pool's `add` may be a dead letter, whether or not its id is held. |
+| In | Gap | Since 0.7.0 |
+|---|---|---|
+| `KeyHomes` | Where a connector has a `cancel` or a `remove`, a bare string or number at any port counts as its own key. It is not judged at all without `--key`, or beside a pool whose id is not the key. | Each port is judged by its own rule. Only one whose writer names the partition is not. |
+| `Context.olderItem` | A rack's order is judged only against steps with the same wires and no loss. The reference has the whole rule. | A bag's is judged against any way that was surely open. A pool's is not, since a history does not show what asked it. |
+| `KeyedPorts` | Racks and cancellable buffers get only the search, and not the quick checks. | Bags and cancellable buffers get both. Pools do not. |
+| `Failures` | Any item on its way to a pool's `add` may be a dead letter, whether or not its id is held. | Only if it is held. A cell's item is still excused. |
 
 ## The cluster simulator's guard against hangs
 

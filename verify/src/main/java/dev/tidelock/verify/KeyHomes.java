@@ -6,7 +6,12 @@ import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
+import dev.tidelock.verify.meaning.Wiring;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.stream.IntStream;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +27,8 @@ final class KeyHomes {
     private final int count;
     private final boolean hasJobs;
 
-    /** Whether such a buffer's keys are not those of the partitions. */
-    private final boolean hasStrayIds;
-
-    /** Whether an item may be a key itself, as at a {@code cancel}. */
-    private final boolean takesKeys;
+    /** The ports whose items are keys themselves, as at a {@code cancel}. Each is true if those are the partitions' keys. */
+    private final Map<String, Boolean> keyPorts = new HashMap<>();
 
     private final Map<Key, Integer> homes = new HashMap<>();
 
@@ -34,13 +36,18 @@ final class KeyHomes {
     KeyHomes(Connector connector, @Nullable String field, int count) {
         path = field == null ? null : KeyPath.of(field);
         this.count = count;
-        takesKeys = connector.channels().stream()
-                .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
-                        && keyed.takesKey(channel.inputs().size() - 1));
-        hasStrayIds = connector.channels().stream()
-                .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed keyed
-                        && keyed.takesKey(channel.inputs().size() - 1)
-                        && !keyed.key().equals("value." + field));
+        Wiring wiring = new Wiring(connector);
+        for (int channel = 0; channel < wiring.channelCount(); channel++) {
+            int[] inputs = wiring.inputs(channel);
+            if (wiring.primitive(channel) instanceof Primitive.Keyed keyed && keyed.takesKey(inputs.length - 1)) {
+                boolean isByKey = keyed.key().equals("value." + field)
+                        && Arrays.stream(inputs, 0, inputs.length - 1).allMatch(input -> isUnchanged(wiring, input));
+                BitSet before = unchangedBefore(wiring, inputs[inputs.length - 1]);
+                IntStream.range(0, wiring.portCount())
+                        .filter(port -> wiring.isPut(port) && before.get(wiring.portNode(port)))
+                        .forEach(port -> keyPorts.merge(wiring.portName(port), isByKey, Boolean::logicalAnd));
+            }
+        }
         hasJobs = connector.channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Jobs);
     }
 
@@ -49,13 +56,13 @@ final class KeyHomes {
         if (hasJobs && TICKETS.partitionOf("", item.array(), item.opaque()) != Routing.NO_KEY) {
             return;
         }
-        Object whole = takesKeys && !item.opaque() ? KeyPath.WHOLE.key(item.array()) : null;
-        if (whole != null && (path == null || hasStrayIds)) {
-            // Its port may go by the item or by the writer, or by neither.
+        Boolean isByKey = keyPorts.get(put.port().substring(put.port().indexOf('/') + 1));
+        if (Boolean.FALSE.equals(isByKey)) {
+            // Its writer names the partition.
             return;
         }
-        Object key =
-                whole != null ? whole : path == null ? put.client() : item.opaque() ? null : path.key(item.array());
+        KeyPath rule = isByKey == null ? path : KeyPath.WHOLE;
+        Object key = rule == null ? put.client() : item.opaque() ? null : rule.key(item.array());
         if (key == null) {
             report.add(
                     Violation.Kind.MISROUTED,
@@ -78,6 +85,19 @@ final class KeyHomes {
                     key,
                     home);
         }
+    }
+
+    /** The nodes whose items get to that wire as they are. */
+    private static BitSet unchangedBefore(Wiring wiring, int wire) {
+        return wiring.upstream(wiring.node(wire), channel -> !changes(wiring.primitive(channel)));
+    }
+
+    private static boolean isUnchanged(Wiring wiring, int wire) {
+        return unchangedBefore(wiring, wire).equals(wiring.upstream(wiring.node(wire), _ -> true));
+    }
+
+    private static boolean changes(Primitive channel) {
+        return Values.makes(channel) && !(channel instanceof Primitive.Keyed keyed && keyed.isRack());
     }
 
     private int byHash(Object key) {

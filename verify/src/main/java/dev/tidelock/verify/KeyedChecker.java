@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one connector's delays, joins and jobs under load, beside its {@link LiveChecker} and with that one's ids. In bounded memory it finds items that
+ * Checks one connector's delays, joins, jobs and bags under load, beside its {@link LiveChecker} and with that one's ids. In bounded memory it finds items that
  * leave twice, never, changed or early, groups of several keys, results of other jobs, and jobs of one key out of order. Any thread may call.
  */
 public final class KeyedChecker {
@@ -210,13 +210,20 @@ public final class KeyedChecker {
             waitNs = TimeUnit.MILLISECONDS.toNanos(buffer.millis()) - clockErrorNs;
             keyField = keyField(buffer);
             unknown = sum("unknown", port);
-            byInput = new Sum[definition.inputNames().size()];
-            Arrays.setAll(byInput, input -> sum("input " + input, port));
+            byInput = new Sum[definition.inputNames().size() - (definition.cancels() ? 1 : 0)];
+            Arrays.setAll(byInput, input -> sum("input " + buffer.countedAs(input), port));
         }
 
         public void took(byte[] text, long answeredNs) {
             try {
+                if (definition.cancels() && output == definition.outputNames().size() - 1) {
+                    checkCancelled(text, new Envelope(text, keyField));
+                    return;
+                }
                 switch (definition) {
+                    case Primitive.Bag _ -> {
+                        var _ = count(0, decoder.apply(text));
+                    }
                     case Primitive.Log _ -> throw new IllegalStateException("a log has a checker of its own");
                     case Primitive.Delay _ -> requireDue(count(0, decoder.apply(text)), answeredNs);
                     case Primitive.Join _ -> checkGroup(text, new Envelope(text, keyField), answeredNs);
@@ -250,6 +257,19 @@ public final class KeyedChecker {
             }
             if (late) {
                 requireDue(openedNs, answeredNs);
+            }
+        }
+
+        private void checkCancelled(byte[] text, Envelope piece) {
+            for (Envelope.Member member : piece.members) {
+                require(member != null, CORRUPTED, "a list that lacks an item");
+                if (member != null) {
+                    var _ = count(0, decode(text, member));
+                    require(
+                            keyField.isEmpty() || Objects.equals(piece.key, member.field()),
+                            NOT_ALLOWED,
+                            "a list with an item of another key");
+                }
             }
         }
 

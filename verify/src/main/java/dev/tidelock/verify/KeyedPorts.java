@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The ports at which the {@link KeyedChecker} sees all that enters or leaves a delay, join or jobs: those that only syncs and fifos part from its ends.
+ * The ports at which the {@link KeyedChecker} sees all that enters or leaves a delay, join, jobs or bag: those that only syncs and fifos part from its ends.
  *
- * @param sources by input, the ports whose items are all that it gets
+ * @param sources by input, the ports whose items are all that it gets. A cancel's list does not tell inputs apart, so there all count as the first.
  * @param outputs by port, the output whose items are all that it gets
  */
 record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sources, Map<String, Integer> outputs) {
@@ -25,12 +25,14 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
         for (int channel = 0; channel < wiring.channelCount(); channel++) {
             if (wiring.primitive(channel) instanceof Primitive.Keyed definition
                     && !definition.servesByName()
-                    && !definition.isRack()
-                    && !definition.cancels()
+                    && !(definition instanceof Primitive.Pool)
                     && !isBehindStamp(wiring, channel)) {
                 KeyedPorts ports = new KeyedPorts(definition, ArrayListMultimap.create(), new TreeMap<>());
                 int[] inputs = wiring.inputs(channel);
                 ports.countedInputs().forEach(input -> ports.findSources(wiring, wiring.wire(inputs[input])));
+                if (definition.cancels()) {
+                    ports.poolSources();
+                }
                 Arrays.stream(wiring.outputs(channel)).forEach(wire -> ports.findReaders(wiring, wiring.wire(wire)));
                 all.add(ports);
             }
@@ -48,12 +50,17 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
 
     /** Whether every end has ports. */
     boolean isInSight() {
-        return countedInputs().allMatch(sources::containsKey)
+        return countedInputs().map(this::countedAs).allMatch(sources::containsKey)
                 && IntStream.range(0, definition.outputNames().size()).allMatch(outputs::containsValue);
     }
 
     /** Each of these sets of outputs gives an item once, if later attempts at a job are left out. */
     List<List<Integer>> exits() {
+        if (definition.cancels()) {
+            // A job that is cancelled need not have been given out.
+            int first = definition instanceof Primitive.Jobs ? 1 : 0;
+            return List.of(IntStream.range(first, definition.outputNames().size()).boxed().toList());
+        }
         return switch (definition) {
             case Primitive.Delay _, Primitive.Log _, Primitive.Bag _, Primitive.Pool _ -> List.of(List.of(0));
             case Primitive.Join _, Primitive.Mailbox _ -> List.of(List.of(0, 1));
@@ -61,9 +68,10 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
         };
     }
 
+    /** How long an item may rightly stay. */
     long millis() {
         return switch (definition) {
-            case Primitive.Bag _, Primitive.Pool _ -> 0;
+            case Primitive.Bag _, Primitive.Pool _ -> Long.MAX_VALUE;
             case Primitive.Delay delay -> delay.millis();
             case Primitive.Log log -> log.millis();
             case Primitive.Join join -> join.millis();
@@ -78,8 +86,19 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
                 .map(Map.Entry::getKey);
     }
 
+    int countedAs(int input) {
+        return definition.cancels() ? 0 : input;
+    }
+
+    private void poolSources() {
+        List<String> all = countedInputs().allMatch(sources::containsKey) ? List.copyOf(sources.values()) : List.of();
+        sources.clear();
+        sources.putAll(0, all);
+    }
+
     private IntStream countedInputs() {
-        return IntStream.range(0, definition.inputNames().size()).filter(definition::counts);
+        return IntStream.range(0, definition.inputNames().size())
+                .filter(input -> definition.counts(input) && !definition.isCancel(input));
     }
 
     private void findSources(Wiring wiring, Wiring.Wire input) {

@@ -22,7 +22,10 @@ class KeyedCheckerTest {
     private static final Map<String, Primitive.Keyed> BUFFERS = Map.of(
             "delay", new Primitive.Delay(10, 9),
             "join", new Primitive.Join("value.k", 10, 9, 2),
-            "jobs", new Primitive.Jobs("value.k", 10, 2, 9));
+            "jobs", new Primitive.Jobs("value.k", 10, 2, 9),
+            "bag", new Primitive.Bag("value.k", 9),
+            "cancellablejoin", new Primitive.Join("value.k", 10, 9, 2, true),
+            "cancellablejobs", new Primitive.Jobs("value.k", 10, 2, 9, true));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -44,6 +47,14 @@ class KeyedCheckerTest {
             jobs  | [DOUBLED]     | WORK; work 1 {'attempt':1,'job':B}; out 2 {'job':A,'value':0}; out 2 {'job':B,'value':0}
             jobs  | [DOUBLED]     | WORK; out 2 {'job':A,'value':0}; out 2 {'job':B,'value':0}; failed 2 {'job':B,'errors':[0,0]}
             jobs  | [LOST]        | WORK; out 2 {'job':A,'value':0}
+            bag   | []            | b 1 B; cancelled 1 {'key':7,'items':[A]}
+            bag   | [LOST]        | b 1 B; cancelled 1 {'key':7,'items':[]}
+            bag   | [DOUBLED]     | b 1 B; cancelled 1 {'key':7,'items':[A,B]}
+            bag   | [NOT_ALLOWED] | b 1 B; cancelled 1 {'key':8,'items':[A]}
+            cancellablejoin | []        | late 10 {'key':7,'items':[A,null]}; cancelled 11 {'key':7,'items':[B]}
+            cancellablejoin | [DOUBLED] | out 1 {'key':7,'items':[A,B]}; cancelled 1 {'key':7,'items':[B]}
+            cancellablejobs | []        | cancelled 1 {'key':7,'items':[A,B]}
+            cancellablejobs | [DOUBLED] | WORK; out 2 {'job':A,'value':0}; cancelled 2 {'key':7,'items':[A,B]}
             """)
     void findsWhatWasPlanted(String kind, String expected, String takes) {
         Primitive.Keyed buffer = requireNonNull(BUFFERS.get(kind));
@@ -54,7 +65,7 @@ class KeyedCheckerTest {
         KeyedChecker writing = new KeyedChecker("c", connector, Duration.ZERO);
         KeyedChecker reading = new KeyedChecker("c", connector, Duration.ZERO);
         requireNonNull(writing.writer(buffer.inputNames().getFirst())).put(1, Outcome.COMPLETED);
-        requireNonNull(writing.writer(buffer.inputNames().get(kind.equals("join") ? 1 : 0)))
+        requireNonNull(writing.writer(buffer.inputNames().get(kind.endsWith("join") ? 1 : 0)))
                 .put(2, Outcome.COMPLETED);
         Map<String, KeyedChecker.Reader> readers = new HashMap<>();
         buffer.outputNames()

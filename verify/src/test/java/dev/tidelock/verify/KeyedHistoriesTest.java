@@ -43,6 +43,10 @@ class KeyedHistoriesTest {
             .add(new Primitive.Transformer("value"), "y", "work")
             .ports("a result", "work out failed");
 
+    private static final Connector CANCELLABLE_JOBS = new ConnectorBuilder()
+            .add(new Primitive.Jobs("value % 2", 1000, 2, 3, true), "a result b", "work out failed gone")
+            .ports("a result b", "work out failed gone");
+
     /** Operations are {@code PORT=VALUE}, one after the other, and {@code wait} lets a second pass. A take at {@code work!} confirms. */
     private static Findings check(Connector connector, String history) {
         HistoryChecker checker = new HistoryChecker(Map.of("c", connector)).fresh(true);
@@ -145,6 +149,25 @@ class KeyedHistoriesTest {
         assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | b=5 b=5 b=7 a=0 out=5 a=0 out=7
+            false | b=5 b=7 a=0 out=7
+            """)
+    void aPoolSetsAsideOnlyAnIdThatItHolds(boolean allowed, String history) {
+        var pool = new Primitive.Pool("value", "true", 3);
+        Findings findings = check(
+                new ConnectorBuilder()
+                        .add(new Primitive.Bag("", 9), "a", "ask")
+                        .fifo(9, "b", "add")
+                        .add(pool, "add result", "held")
+                        .add(pool.picker(), "ask held", "out")
+                        .ports("a b result", "out"),
+                history);
+
+        assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
     /** The join has one place, and so has the buffer behind it. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -159,6 +182,20 @@ class KeyedHistoriesTest {
         Findings findings = check(BUFFERED_JOIN, history);
 
         assertThat(findings.undecided()).isEmpty();
+        assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            false | b=1 a=3
+            false | b=1 a=3 result={T1,'extend':true}
+            true  | b=1 a=3 result={T1,'error':0}
+            true  | b=1 a=3 wait
+            """)
+    void aKeysNextJobWaitsForItsCancelledAttempt(boolean allowed, String between) {
+        Findings findings = check(
+                CANCELLABLE_JOBS, "a=1 work={T1,'attempt':1,'job':1} " + between + " work={T2,'attempt':1,'job':3}");
+
         assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
     }
 

@@ -150,7 +150,7 @@ public final class CellFailures {
                     continue;
                 }
                 if (Failures.mayCostTooMuch(wiring.primitive(channel), made.value())
-                        || Failures.mayRefuse(wiring, input, made.value())) {
+                        || Failures.mayRefuse(wiring, input, made.value(), null)) {
                     blame(made.from());
                 }
                 try {

@@ -8,13 +8,22 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which items a server may set aside because an expression fails on them. */
 public final class Failures {
+    /** What the connector holds, as far as a failure can depend on it. */
+    public interface Holdings {
+        @Nullable
+        Value cell(CellFailures.Cell cell);
+
+        /** Those of the pool that is that channel. */
+        SortedMap<Long, KeyedModel.Entry> entries(int pool);
+    }
+
     private record Visit(int node, Value item, BitSet path) {}
 
     /** More ways through one region than this are not followed, and then the item may fail. */
@@ -73,10 +82,10 @@ public final class Failures {
      * through all its expressions.
      */
     public static boolean mayBeAtFault(
-            Wiring wiring, int node, Value item, Function<CellFailures.Cell, @Nullable Value> cells) {
-        return mayFail(wiring, node, item, cells)
+            Wiring wiring, int node, Value item, Holdings holdings) {
+        return mayFail(wiring, node, item, holdings)
                 && Stream.concat(Stream.of(item), PARTNERS.stream())
-                        .allMatch(partner -> mayFail(wiring, node, item, cells, partner));
+                        .allMatch(partner -> mayFail(wiring, node, item, holdings, partner));
     }
 
     /** Whether all that comes to an automaton's input is the unchanged item of a port or buffer other than the one at {@code own}. */
@@ -96,8 +105,8 @@ public final class Failures {
      * of that step is ready. An expression that also reads another input of its automaton is taken to fail.
      */
     public static boolean mayFail(
-            Wiring wiring, int node, Value item, Function<CellFailures.Cell, @Nullable Value> cells) {
-        return mayFail(wiring, node, item, cells, null);
+            Wiring wiring, int node, Value item, Holdings holdings) {
+        return mayFail(wiring, node, item, holdings, null);
     }
 
     /**
@@ -108,7 +117,7 @@ public final class Failures {
             Wiring wiring,
             int node,
             Value item,
-            Function<CellFailures.Cell, @Nullable Value> cells,
+            Holdings holdings,
             @Nullable Value partner) {
         ArrayDeque<Visit> open = new ArrayDeque<>(List.of(new Visit(node, item, new BitSet())));
         for (int visits = 0; !open.isEmpty(); visits++) {
@@ -123,7 +132,7 @@ public final class Failures {
             path.set(visit.node());
             for (int reader : wiring.readers(visit.node())) {
                 int channel = wiring.wire(reader).channel();
-                if (mayRefuse(wiring, reader, visit.item())) {
+                if (mayRefuse(wiring, reader, visit.item(), holdings)) {
                     return true;
                 }
                 if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
@@ -139,7 +148,7 @@ public final class Failures {
                         int own = wiring.wire(reader).index();
                         RuleTrial trial = partner == null
                                 ? RuleTrial.of(
-                                        own, visit.item(), cell -> cells.apply(new CellFailures.Cell(channel, cell)))
+                                        own, visit.item(), cell -> holdings.cell(new CellFailures.Cell(channel, cell)))
                                 : RuleTrial.beside(
                                         own,
                                         visit.item(),
@@ -164,18 +173,21 @@ public final class Failures {
         return false;
     }
 
-    /** Whether the wire is an input of a keyed buffer that may fail on the item. */
-    static boolean mayRefuse(Wiring wiring, int wire, Value item) {
+    /** Whether the wire is an input of a keyed buffer that may fail on the item. If the holdings are not known, a pool may hold any id. */
+    static boolean mayRefuse(Wiring wiring, int wire, Value item, @Nullable Holdings holdings) {
         int channel = wiring.wire(wire).channel();
         if (channel == Wiring.NONE || !(wiring.primitive(channel) instanceof Primitive.Keyed buffer)) {
             return false;
         }
         try {
-            KeyedModel.of(buffer, KeyedModel.Tickets.MADE_UP)
-                    .check(wiring.wire(wire).index(), item);
+            int input = wiring.wire(wire).index();
+            KeyedModel model = KeyedModel.of(buffer, KeyedModel.Tickets.MADE_UP);
+            model.check(input, item);
             if (buffer instanceof Primitive.Pool) {
-                // It may hold that id already.
-                return wiring.wire(wire).index() == Primitive.Pool.ADD;
+                if (holdings == null || input != Primitive.Pool.ADD) {
+                    return input == Primitive.Pool.ADD;
+                }
+                model.checkBeside(holdings.entries(channel), input, item);
             }
             return !buffer.key().isEmpty() && Expression.overItem(buffer.key()).mayCostTooMuch(List.of(item));
         } catch (ExpressionFailure _) {

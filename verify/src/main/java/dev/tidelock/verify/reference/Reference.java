@@ -88,7 +88,7 @@ public final class Reference {
                         wiring,
                         wiring.portNode(wiring.port(put.port())),
                         Stamps.areGivenAt(wiring, wiring.port(put.port())) ? put.stamped() : item,
-                        cell -> state.cell(cell.channel(), cell.index()));
+                        state);
     }
 
     /** The buffers whose oldest item may go to the dead-letter port unasked, which leads to {@link State#popped}. */
@@ -99,7 +99,7 @@ public final class Reference {
                                 wiring,
                                 wiring.node(wiring.outputs(buffer)[0]),
                                 state.buffer(buffer).getFirst(),
-                                cell -> state.cell(cell.channel(), cell.index())))
+                                state))
                 .toList();
     }
 

@@ -3,6 +3,8 @@ package dev.tidelock.verify.reference;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.CellFailures;
+import dev.tidelock.verify.meaning.Failures;
 import dev.tidelock.verify.meaning.KeyedModel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 public record State(
         Map<Integer, List<Value>> buffers,
         Map<Cell, Value> cells,
-        Map<Integer, SortedMap<Long, KeyedModel.Entry>> keyed) {
+        Map<Integer, SortedMap<Long, KeyedModel.Entry>> keyed) implements Failures.Holdings {
+    @Override
+    public @Nullable Value cell(CellFailures.Cell cell) {
+        return cell(cell.channel(), cell.index());
+    }
+
     /** The cell numbered {@code index} of a rule-based automaton. */
     public record Cell(int channel, int index) {}
 
@@ -82,6 +89,7 @@ public record State(
         return new State(buffers, Collections.unmodifiableMap(changed), keyed);
     }
 
+    @Override
     public SortedMap<Long, KeyedModel.Entry> entries(int channel) {
         return keyed.getOrDefault(channel, Collections.emptySortedMap());
     }

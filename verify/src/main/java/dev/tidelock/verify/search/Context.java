@@ -49,33 +49,32 @@ final class Context {
                 : order;
     }
 
-    /** Names a rack whose older item would have fired the very same wires. Whether it could have gone another way, a history does not show. */
+    /** Names a rack whose older item could have flowed from the same sources: on the very same wires, or to a take that was surely waiting. */
     private Optional<String> olderItem(Move move) {
         if (!layout.regions.get(move.region()).racks
                 || picks(move).isEmpty()
-                || !move.losses().isEmpty()
                 || move.served().stream().anyMatch(served -> served.op().items.size() > 1)) {
             return Optional.empty();
         }
-        Map<Integer, List<Op>> requests = new HashMap<>();
-        move.served().forEach(served -> requests.put(served.op().client.port, List.of(served.op())));
+        Instant instant = new Instant(List.of(move));
+        BitSet sources = sources(move);
         List<Move.Stored> passed = new ArrayList<>(1);
-        List<Integer> wires = move.wires().stream().boxed().toList();
         enumerator.visit(
                 new Enumerator.Query(
                         Enumerator.Purpose.WITNESS,
                         move.region(),
                         null,
-                        wires,
-                        port -> requests.getOrDefault(port, List.of())),
+                        sources.stream().boxed().toList(),
+                        port -> wiring.isPut(port) ? instant.requests.getOrDefault(port, List.of()) : instant.waiting(port)),
                 other -> {
-                    if (other.wires().equals(move.wires())) {
+                    if (sources(other).equals(sources)) {
                         Streams.zip(picks(other).stream(), picks(move).stream(), List::of)
                                 .filter(pair -> pair.getFirst().entry()
                                         != pair.getLast().entry())
                                 .limit(1)
                                 .filter(pair ->
                                         pair.getFirst().entry() < pair.getLast().entry())
+                                .filter(pair -> isAlternative(other, move, pair.getFirst()))
                                 .forEach(pair -> passed.add(pair.getFirst()));
                     }
                     return passed.isEmpty();
@@ -84,6 +83,26 @@ final class Context {
                 .findFirst()
                 .map(older -> describe("bag or pool", older.buffer()) + " passed over " + older.item()
                         + ", which could have flowed");
+    }
+
+    /** Whether the other move was surely allowed if this one was. On other wires, a pool may be asked for something else. */
+    private boolean isAlternative(Move other, Move move, Move.Stored older) {
+        return other.wires().equals(move.wires())
+                ? move.losses().isEmpty()
+                : !other.dependsOnContext()
+                        && wiring.askOf(older.buffer()) == Wiring.NONE
+                        && wiring.components(other.wires()).size() == 1;
+    }
+
+    /** The wires by which ports and buffers give its items. */
+    private BitSet sources(Move move) {
+        BitSet sources = new BitSet();
+        move.wires().stream()
+                .filter(wire -> wiring.wire(wire).writes())
+                .filter(wire -> wiring.wire(wire).channel() == Wiring.NONE
+                        || wiring.isBuffer(wiring.wire(wire).channel()))
+                .forEach(sources::set);
+        return sources;
     }
 
     /** What the move takes from racks, in the order of their turns. */

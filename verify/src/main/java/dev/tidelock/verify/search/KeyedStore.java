@@ -74,6 +74,10 @@ final class KeyedStore {
                 .orElse(null);
     }
 
+    SortedMap<Long, KeyedModel.Entry> entries(int channel) {
+        return look(channel).entries();
+    }
+
     /** The items of a rack, oldest first. */
     List<Move.Stored> all(int channel) {
         Buffer buffer = look(channel);

@@ -231,7 +231,7 @@ final class Options {
                 Move aside = Move.deadLetter(number, head);
                 if (foresight.viable(aside)
                         && Failures.mayBeAtFault(
-                                wiring, wiring.node(wire), head.item().value(), this::content)) {
+                                wiring, wiring.node(wire), head.item().value(), store)) {
                     moves.add(aside);
                 }
             }
@@ -285,11 +285,6 @@ final class Options {
         return nothingToMove || collect(purpose, number, null, true, moves, limit);
     }
 
-    private @Nullable Value content(CellFailures.Cell cell) {
-        Item content = store.cell(cell.channel(), cell.index());
-        return content == null ? null : content.value();
-    }
-
     private @Nullable List<Value> offers(Wiring.Wire source) {
         if (source.channel() != Wiring.NONE) {
             return store.heads(source).stream().map(head -> head.item().value()).toList();
@@ -308,7 +303,7 @@ final class Options {
 
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
-        CellFailures failures = CellFailures.at(wiring, region.cellReaders, this::content, this::offers);
+        CellFailures failures = CellFailures.at(wiring, region.cellReaders, store::cell, this::offers);
         work += failures.work();
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {

@@ -8,13 +8,16 @@ import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
+import dev.tidelock.verify.meaning.CellFailures;
+import dev.tidelock.verify.meaning.Failures;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers and cells of a connector during a search. Every change can be undone, and a hash is kept up to date. */
-final class Store {
+final class Store implements Failures.Holdings {
     private static final long BASE = 0x9e3779b97f4a7c15L;
     private static final long INVERSE =
             BigInteger.valueOf(BASE).modInverse(BigInteger.ONE.shiftLeft(64)).longValue();
@@ -100,6 +103,17 @@ final class Store {
     @Nullable
     Item cell(int channel, int cell) {
         return cells[channel][cell];
+    }
+
+    @Override
+    public @Nullable Value cell(CellFailures.Cell cell) {
+        Item content = cell(cell.channel(), cell.index());
+        return content == null ? null : content.value();
+    }
+
+    @Override
+    public SortedMap<Long, KeyedModel.Entry> entries(int pool) {
+        return keyed.entries(pool);
     }
 
     void apply(Move move) {

@@ -328,8 +328,9 @@ final class CarryOver {
         restarts.add(name(heir) + " starts afresh, with " + Difference.items(heir.initial()));
     }
 
+    /** A cancellable buffer may hold more than its places, since the lists that wait at {@code cancelled} take none. */
     private boolean fits(Match match) {
-        return contents(match.before())
+        return Math.min(contents(match.before()), match.before().capacity())
                 <= (match.heir() == null ? 0 : match.heir().capacity());
     }
 

@@ -665,6 +665,19 @@ class InheritanceTest {
     }
 
     @Test
+    void listsThatWaitAtCancelledStopNoChangeThatKeepsThePlaces() {
+        String bag = "main(in, out, cancel, gone) { cancellablebag<\"value\", %d>(in, out, cancel, gone) }";
+        for (int places : List.of(2, 1)) {
+            Bequest change = new Bequest(
+                    Bequest.define(bag.formatted(2)),
+                    name -> name.equals("in->out") ? List.of("1", "2", "3") : List.of(),
+                    Bequest.define(bag.formatted(places)));
+
+            assertThat(change.inheritance.losses()).hasSize(2 - places);
+        }
+    }
+
+    @Test
     void deadLettersGoToAnyOfTheNewBuffersForThem() {
         String text = "main(in, out) { fifo1(in, a) transformer<\"value.x\">(a, b) sync(b, c) sync(c, out) }";
         Definition spread = Bequest.define(text, new PlacementRule("*", null, null, true));
