@@ -11,8 +11,8 @@ import dev.tidelock.verify.meaning.Wiring;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The one rule that spans the partitions of a connector: in an epoch, all puts of a key complete at one of them. */

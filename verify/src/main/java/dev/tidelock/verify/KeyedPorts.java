@@ -59,7 +59,9 @@ record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sour
         if (definition.cancels()) {
             // A job that is cancelled need not have been given out.
             int first = definition instanceof Primitive.Jobs ? 1 : 0;
-            return List.of(IntStream.range(first, definition.outputNames().size()).boxed().toList());
+            return List.of(IntStream.range(first, definition.outputNames().size())
+                    .boxed()
+                    .toList());
         }
         return switch (definition) {
             case Primitive.Delay _, Primitive.Log _, Primitive.Bag _, Primitive.Pool _ -> List.of(List.of(0));

@@ -56,11 +56,14 @@ class PartitionedHistoriesTest {
 
     @Test
     void aBareKeyIsOneOnlyAtAPortThatTakesKeys() throws IOException {
-        connector = "import reo.cancellablebag; c(put, take, cancel, gone) { cancellablebag<\"value.k\", 9>(put, take, cancel, gone) }";
+        connector =
+                "import reo.cancellablebag; c(put, take, cancel, gone) { cancellablebag<\"value.k\", 9>(put, take, cancel, gone) }";
         String item = put("c@0", 1, "{\"k\":1}");
 
-        assertThat(check("k", 0, item + put("c@0", 1, "1").replace("/put", "/cancel"))).isEmpty();
-        assertThat(check("k", 0, item + put("c@1", 1, "1").replace("/put", "/cancel"))).containsExactly(Kind.MISROUTED);
+        assertThat(check("k", 0, item + put("c@0", 1, "1").replace("/put", "/cancel")))
+                .isEmpty();
+        assertThat(check("k", 0, item + put("c@1", 1, "1").replace("/put", "/cancel")))
+                .containsExactly(Kind.MISROUTED);
         assertThat(check("k", 0, put("c@0", 1, "1"))).contains(Kind.MISROUTED);
         assertThat(check(null, 0, put("c@0", 1, "1") + put("c@1", 1, "2"))).contains(Kind.MISROUTED);
     }
@@ -75,8 +78,7 @@ class PartitionedHistoriesTest {
     }
 
     private List<Kind> check(@Nullable String field, int count, String lines) throws IOException {
-        Path source =
-                Files.writeString(folder.resolve("c.treo"), connector);
+        Path source = Files.writeString(folder.resolve("c.treo"), connector);
         HistoryChecker checker = new HistoryChecker(Map.of("c", Treo.compile(source, List.of(), Map.of())));
         checker.partitioned("c", field, count).read(Files.writeString(folder.resolve("history.jsonl"), lines));
         return checker.check().violations().stream().map(Violation::kind).toList();

@@ -11,14 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param item null if it is not known what the ways make of it
  * @param clear it lies in no buffer of some way
  * @param held it may lie in a buffer of some way
- * @param lossy some way may lose it for want of a taker, or send it elsewhere
+ * @param lossy some way may lose it for want of a taker
+ * @param routed each way passes a router, which may have sent it elsewhere
  * @param doubtful each way has a filter that could not be run on it
  * @param steered some way passes only certain items
  */
 public record Arrival(
-        @Nullable Value item, boolean clear, boolean held, boolean lossy, boolean doubtful, boolean steered) {
+        @Nullable Value item,
+        boolean clear,
+        boolean held,
+        boolean lossy,
+        boolean routed,
+        boolean doubtful,
+        boolean steered) {
     /** A filter has dropped it on each way, or it has become a dead letter. */
-    public static final Arrival BARRED = new Arrival(null, false, false, false, false, false);
+    public static final Arrival BARRED = new Arrival(null, false, false, false, false, false, false);
 
     /** Release 0.6.0 sends no traits. */
     public static Arrival of(@Nullable Value item, boolean clear, WayTraits traits) {
@@ -29,6 +36,7 @@ public record Arrival(
                         clear,
                         traits.getHeld() || !clear,
                         traits.getLossy(),
+                        traits.getRouted(),
                         traits.getDoubtful(),
                         traits.getSteered());
     }
@@ -38,6 +46,7 @@ public record Arrival(
                 .setBarred(isBarred())
                 .setHeld(held)
                 .setLossy(lossy)
+                .setRouted(routed)
                 .setDoubtful(doubtful)
                 .setSteered(steered)
                 .build();
@@ -56,16 +65,17 @@ public record Arrival(
                 clear || other.clear,
                 held || other.held,
                 lossy || other.lossy,
+                routed && other.routed,
                 doubtful && other.doubtful,
                 steered || other.steered);
     }
 
     public Arrival as(@Nullable Value other) {
-        return new Arrival(other, clear, held, lossy, doubtful, steered);
+        return new Arrival(other, clear, held, lossy, routed, doubtful, steered);
     }
 
     Arrival behindBuffer(boolean mayLieThere) {
-        return new Arrival(item, clear && !mayLieThere, held || mayLieThere, lossy, doubtful, steered);
+        return new Arrival(item, clear && !mayLieThere, held || mayLieThere, lossy, routed, doubtful, steered);
     }
 
     Arrival behind(Handling handling) {
@@ -74,6 +84,7 @@ public record Arrival(
                 clear,
                 held,
                 lossy || handling.loses(),
+                routed || handling.routes(),
                 doubtful || handling.filters(),
                 steered || handling.steers());
     }

@@ -11,18 +11,19 @@ import java.util.stream.Stream;
  * What a channel may do to an item of which nothing is known.
  *
  * @param remakes it may give another item for it
- * @param loses it may lose it for want of a taker, or give it to another output
+ * @param loses it may lose it for want of a taker
+ * @param routes it may give it to another output
  * @param filters it may drop it, or choose its output, for what it is or what else comes
  */
-record Handling(boolean remakes, boolean loses, boolean filters, boolean steers) {
-    static final Handling PASSES = new Handling(false, false, false, false);
-    static final Handling FILTERS = new Handling(false, false, true, true);
+record Handling(boolean remakes, boolean loses, boolean routes, boolean filters, boolean steers) {
+    static final Handling PASSES = new Handling(false, false, false, false, false);
+    static final Handling FILTERS = new Handling(false, false, false, true, true);
 
     /** For a filter that is known to pass the item. */
-    static final Handling STEERS = new Handling(false, false, false, true);
+    static final Handling STEERS = new Handling(false, false, false, false, true);
 
-    private static final Handling REMAKES = new Handling(true, false, false, false);
-    static final Handling LOSES = new Handling(false, true, false, false);
+    private static final Handling REMAKES = new Handling(true, false, false, false, false);
+    static final Handling LOSES = new Handling(false, true, false, false, false);
 
     static Handling of(Primitive channel) {
         return switch (channel) {
@@ -37,20 +38,21 @@ record Handling(boolean remakes, boolean loses, boolean filters, boolean steers)
                     Primitive.Delay _,
                     Primitive.Pool _ -> PASSES;
             case Primitive.Stamp _, Primitive.Transformer _ -> REMAKES;
-            case Primitive.Bag bag -> new Handling(false, false, bag.cancels(), false);
-            case Primitive.Join _, Primitive.Jobs _ -> new Handling(true, false, true, false);
+            case Primitive.Bag bag -> new Handling(false, false, false, bag.cancels(), false);
+            case Primitive.Join _, Primitive.Jobs _ -> new Handling(true, false, false, true, false);
             case Primitive.Lossy _, Primitive.Mailbox _ -> LOSES;
-            case Primitive.Router _ -> new Handling(false, true, false, true);
+            case Primitive.Router _ -> new Handling(false, false, true, false, true);
             case Primitive.Filter _ -> FILTERS;
             // Subscribers have filters, and throwaway ones miss items.
-            case Primitive.Log _ -> new Handling(true, true, true, false);
+            case Primitive.Log _ -> new Handling(true, true, false, true, false);
             case Primitive.Rules rules -> of(rules.rules());
         };
     }
 
     /** For the way by which a rule gives that term. */
     Handling giving(Term term) {
-        return new Handling(!(term instanceof Term.Input || term instanceof Term.Memory), loses, filters, steers);
+        return new Handling(
+                !(term instanceof Term.Input || term instanceof Term.Memory), loses, routes, filters, steers);
     }
 
     private static Handling of(List<Rule> rules) {
@@ -63,8 +65,8 @@ record Handling(boolean remakes, boolean loses, boolean filters, boolean steers)
                         .distinct()
                         .count()
                 > 1;
-        boolean loses = routes || (rules.size() > 1 && !rules.stream().allMatch(Handling::keepsAll));
-        return new Handling(false, loses, filters, filters || routes);
+        boolean loses = rules.size() > 1 && !rules.stream().allMatch(Handling::keepsAll);
+        return new Handling(false, loses, routes, filters, filters || routes);
     }
 
     private static boolean comparesItems(Guard guard) {

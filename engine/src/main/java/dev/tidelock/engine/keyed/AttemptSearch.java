@@ -41,8 +41,11 @@ final class AttemptSearch {
     private final Map<List<Object>, Entrance> entrances = new LinkedHashMap<>(0);
     private final Map<String, Long> marks = new LinkedHashMap<>(0);
     private final Set<String> setAside = new LinkedHashSet<>(0);
+
+    /** The ports at which takes have got it, which may only read copies. */
+    private final Set<String> takenAt = new LinkedHashSet<>(0);
+
     private long queries;
-    private boolean isCopied;
     private boolean isRepeated;
 
     AttemptSearch(WorkTrail trail, KeyedStore table, Ticket ticket) {
@@ -51,20 +54,15 @@ final class AttemptSearch {
         this.ticket = ticket;
     }
 
-    /** It has become a dead letter, or a take has got it that may only read copies. */
-    void hear(WorkReport report) {
-        if (report.getKind() == WorkReport.Kind.DEAD_LETTER) {
-            setAside.add(report.getPort());
-        } else {
-            isCopied = true;
-        }
+    /** It has become a dead letter, or a take has got it that may only read copies. Returns whether that is the first take at its port. */
+    boolean hear(WorkReport report) {
         // What has been answered is out of date.
         entrances.clear();
-    }
-
-    /** Whether a take has got it, which may only read copies. */
-    boolean isCopied() {
-        return isCopied;
+        if (report.getKind() == WorkReport.Kind.DEAD_LETTER) {
+            setAside.add(report.getPort());
+            return false;
+        }
+        return takenAt.add(report.getPort());
     }
 
     /** Forgets what the buffers have said, since a step that was in doubt may have brought it to one. Returns false if it has done so before. */
@@ -109,7 +107,7 @@ final class AttemptSearch {
                         .toList(),
                 table.confirmingPorts(),
                 isComplete(),
-                isCopied);
+                takenAt);
     }
 
     private boolean isComplete() {

@@ -2,6 +2,7 @@ package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.JobResult.Ticket;
 import dev.tidelock.engine.keyed.Whereabouts.Fate;
 import dev.tidelock.engine.proto.Messages.RetryAnswer;
@@ -33,13 +34,16 @@ final class CancelledLeases {
     private static final class Hold {
         final Ticket ticket;
         final String key;
+        final long leaseNanos;
         long endNanos;
 
         /** Null once a worker has got it. */
         @Nullable
         AttemptSearch search;
 
-        Hold(Ticket ticket, String key, long endNanos) {
+        Hold(Ticket ticket, String key, long endNanos, long leaseNanos, @Nullable AttemptSearch search) {
+            this.leaseNanos = leaseNanos;
+            this.search = search;
             this.ticket = ticket;
             this.key = key;
             this.endNanos = endNanos;
@@ -47,8 +51,6 @@ final class CancelledLeases {
     }
 
     private final Table table;
-    private final WorkTrail trail;
-    private final long leaseNanos;
     private final Consumer<String> onRelease;
 
     /** Of the rows that hold no key. */
@@ -63,16 +65,16 @@ final class CancelledLeases {
     private final Set<Hold> taken = new LinkedHashSet<>(0);
 
     /** @param onRelease is told of a key that is no longer held */
-    CancelledLeases(Table table, WorkTrail trail, long leaseNanos, Consumer<String> onRelease) {
+    CancelledLeases(Table table, WorkTrail trail, Consumer<String> onRelease) {
         this.table = table;
-        this.trail = trail;
-        this.leaseNanos = leaseNanos;
         this.onRelease = onRelease;
         table.store.rows().stream().filter(TableRow::isCancelledLease).forEach(row -> {
             if (row.key.isEmpty()) {
                 released.add(row.id);
             } else {
-                var _ = hold(new Ticket(row.id, row.mark(2)), row.key, row.timeNanos, row.mark(1) == 1);
+                Ticket ticket = new Ticket(row.id, row.mark(2));
+                AttemptSearch search = row.mark(1) == 1 ? new AttemptSearch(trail, table.store, ticket) : null;
+                enter(new Hold(ticket, row.key, row.timeNanos, row.marks().length > 3 ? row.mark(3) : 0, search));
             }
         });
     }
@@ -81,9 +83,11 @@ final class CancelledLeases {
         return released.size() + holds.size();
     }
 
-    /** Replaces the job's row. */
-    void add(Ticket ticket, String key, long endNanos, boolean isUnclaimed) {
-        save(hold(ticket, key, endNanos, isUnclaimed), key);
+    /** Replaces the job's row. There is a search unless a worker is known to have the attempt. */
+    void add(Ticket ticket, String key, long endNanos, long leaseNanos, @Nullable AttemptSearch search) {
+        Hold hold = new Hold(ticket, key, endNanos, leaseNanos, search);
+        enter(hold);
+        save(hold, key);
     }
 
     boolean has(Ticket ticket) {
@@ -96,10 +100,13 @@ final class CancelledLeases {
         return !holds.isEmpty() && keys.contains(key);
     }
 
-    /** Its handler has ended, if it is one of these. */
-    void noteResult(Ticket ticket) {
-        Hold hold = holds.get(ticket);
-        if (hold != null) {
+    /** A renewal that gets here could not be refused, so its handler runs on unaware. */
+    void noteResult(JobResult result) {
+        Hold hold = holds.get(result.ticket());
+        if (hold != null && result.isRenewal()) {
+            hold.search = null;
+            renew(hold);
+        } else if (hold != null) {
             release(hold);
         }
     }
@@ -111,10 +118,9 @@ final class CancelledLeases {
             return;
         }
         boolean isWorkers = report.getKind() == WorkReport.Kind.CONFIRMING_TAKE;
-        if (isWorkers || (report.getKind() == WorkReport.Kind.PLAIN_TAKE && !hold.search.isCopied())) {
+        if (hold.search.hear(report) || isWorkers) {
             taken.add(hold);
         }
-        hold.search.hear(report);
         hold.search = isWorkers ? null : hold.search;
     }
 
@@ -156,17 +162,14 @@ final class CancelledLeases {
         return search.whereabouts().fate(true, true, null) == Fate.OPEN;
     }
 
-    private Hold hold(Ticket ticket, String key, long endNanos, boolean isUnclaimed) {
-        Hold hold = new Hold(ticket, key, endNanos);
-        hold.search = isUnclaimed ? new AttemptSearch(trail, table.store, ticket) : null;
-        holds.put(ticket, hold);
-        keys.add(key);
+    private void enter(Hold hold) {
+        holds.put(hold.ticket, hold);
+        keys.add(hold.key);
         byEnd.add(hold);
-        return hold;
     }
 
     private void renew(Hold hold) {
-        setEnd(hold, table.nowNanos() + leaseNanos);
+        setEnd(hold, table.nowNanos() + hold.leaseNanos);
         save(hold, hold.key);
     }
 
@@ -189,7 +192,7 @@ final class CancelledLeases {
     }
 
     private void save(Hold hold, String key) {
-        long[] marks = {TableRow.CANCELLED_LEASE, hold.search == null ? 0 : 1, hold.ticket.serial()};
+        long[] marks = {TableRow.CANCELLED_LEASE, hold.search == null ? 0 : 1, hold.ticket.serial(), hold.leaseNanos};
         table.put(new TableRow(hold.ticket.job(), key, hold.endNanos, marks, List.of()), 0);
     }
 

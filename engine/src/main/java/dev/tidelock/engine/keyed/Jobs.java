@@ -230,7 +230,7 @@ final class Jobs implements Cancellable {
     private long notedNanos = Long.MIN_VALUE;
     private long notedResults;
 
-    /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late. */
+    /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late, or their way has another kind. */
     private boolean offersAreOutdated;
 
     Jobs(Primitive.Jobs definition, Table table, WorkTrail trail) {
@@ -247,7 +247,7 @@ final class Jobs implements Cancellable {
         queued = table.useQueuesByKey(_ -> {});
         table.store.queues().all().forEach(queue -> refilling.add(queue.key));
         table.cursor = Math.max(table.cursor, inlet.items.start());
-        cancelled = new CancelledLeases(table, trail, leaseNanos, this::freeKey);
+        cancelled = new CancelledLeases(table, trail, this::freeKey);
         List<Job> all = rowsOfJobs().map(this::restore).toList();
         all.stream()
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
@@ -273,12 +273,9 @@ final class Jobs implements Cancellable {
             return;
         }
         boolean isNews;
-        if (report.getKind() == WorkReport.Kind.DEAD_LETTER) {
-            searchFor(job).hear(report);
-            isNews = false;
-        } else if (job.standing == Standing.UNCLAIMED && mayBeOfCopy(report)) {
-            isNews = !searchFor(job).isCopied();
-            searchFor(job).hear(report);
+        if (report.getKind() == WorkReport.Kind.DEAD_LETTER
+                || (job.standing == Standing.UNCLAIMED && mayBeOfCopy(report))) {
+            isNews = searchFor(job).hear(report);
         } else {
             boolean isFirst = job.attempts == (job.state == State.OFFERED ? 0 : 1);
             Standing next = job.standing.after(report.getKind() == WorkReport.Kind.CONFIRMING_TAKE, isFirst);
@@ -389,7 +386,7 @@ final class Jobs implements Cancellable {
             due.pauseNanos = 0;
             ready.add(due);
         }
-        long cancelledDueNanos = cancelled.advance();
+        long cancelledDueNanos = mayEndLeases() ? cancelled.advance() : NEVER;
         refilling.removeIf(this::refill);
         if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
@@ -457,7 +454,8 @@ final class Jobs implements Cancellable {
                     new JobResult.Ticket(job.id, job.serial),
                     job.line.key,
                     table.deadlineNanos(job.time, leaseEndNanos(job)),
-                    job.standing == Standing.UNCLAIMED && (job.search == null || !job.search.isCopied()));
+                    leaseEndNanos(job) - job.time,
+                    job.standing == Standing.UNCLAIMED ? searchFor(job) : null);
         } else {
             var _ = ready.remove(job) || postponed.remove(job);
             table.drop(job.id);
@@ -628,7 +626,9 @@ final class Jobs implements Cancellable {
         job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : job.state == State.LEASED ? fourth : 0;
         job.pauseNanos = job.state == State.WAITING ? fourth : 0;
         job.standing = row.marks().length > 4 ? Standing.BY_CODE.get((int) row.mark(4)) : Standing.COUNTED;
-        offersAreOutdated |= job.state == State.OFFERED && row.timeNanos != definition.leaseMillis();
+        offersAreOutdated |= job.state == State.OFFERED
+                && (row.timeNanos != definition.leaseMillis()
+                        || (job.attempts == 0 && (job.standing == Standing.COUNTED) != trail.isDirect()));
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
                 if (enlist(job) && job.state != State.LEASED) {
@@ -886,9 +886,7 @@ final class Jobs implements Cancellable {
     private boolean receive(JobResult result, int bytes) {
         Job job = holderOf(result.ticket());
         if (job == null) {
-            if (!result.isRenewal()) {
-                cancelled.noteResult(result.ticket());
-            }
+            cancelled.noteResult(result);
             return true;
         }
         if (deferred.containsKey(job)) {

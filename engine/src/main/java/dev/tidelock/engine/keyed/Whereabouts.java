@@ -28,21 +28,25 @@ final class Whereabouts {
         }
 
         boolean mustHaveGotIt() {
-            return way.clear() && !way.lossy() && !way.doubtful();
+            return way.clear() && !way.lossy() && !mayHaveGoneElsewhere();
+        }
+
+        boolean mayHaveGoneElsewhere() {
+            return way.routed() || way.doubtful();
         }
     }
 
     private final Map<String, Port> ports = new LinkedHashMap<>(0);
     private final boolean isComplete;
-    private final boolean isCopied;
+    private final Set<String> takenAt;
 
     /**
      * @param isComplete whether all parts have answered
-     * @param isCopied whether a take has got it, which may only read copies
+     * @param takenAt the ports at which takes have got it, which may only read copies
      */
-    Whereabouts(List<RetryAnswer.Port> answers, Set<String> confirmingPorts, boolean isComplete, boolean isCopied) {
+    Whereabouts(List<RetryAnswer.Port> answers, Set<String> confirmingPorts, boolean isComplete, Set<String> takenAt) {
         this.isComplete = isComplete;
-        this.isCopied = isCopied;
+        this.takenAt = Set.copyOf(takenAt);
         for (RetryAnswer.Port said : answers) {
             boolean confirms = said.getConfirming() || confirmingPorts.contains(said.getName());
             Arrival way = Arrival.of(null, said.getClear(), said.getTraits());
@@ -57,12 +61,14 @@ final class Whereabouts {
      */
     Fate fate(boolean isFirst, boolean isLast, @Nullable Whereabouts before) {
         List<Port> workers = workersPorts();
-        boolean isDelivered = isCopied || workers.stream().anyMatch(port -> !port.confirms && port.mustHaveGotIt());
+        boolean isDelivered = workers.stream()
+                .anyMatch(port -> takenAt.contains(port.said.getName()) || (!port.confirms && port.mustHaveGotIt()));
         boolean isHeld = workers.stream().anyMatch(port -> port.way.held() && (port.confirms || !isDelivered));
-        boolean isMissed = !isCopied
+        boolean isMissed = takenAt.isEmpty()
                 && ports.values().stream()
                         .filter(port -> workers.contains(port) || (port.said.getAwaited() && !isFirst))
                         .filter(port -> port.confirms || (isComplete && !isDelivered && mayAwaitWorkers(port, isHeld)))
+                        .filter(port -> !port.mayHaveGoneElsewhere() || (isComplete && !isHeld))
                         .anyMatch(port -> port.way.clear() && !hasFilteredIt(port, before));
         if (isMissed && !isFirst) {
             return Fate.MISSED;
@@ -70,7 +76,7 @@ final class Whereabouts {
         if (!isComplete || (isHeld && (isLast || !isMissed) && !hasReachedWorker(workers))) {
             return Fate.OPEN;
         }
-        return isCopied || workers.isEmpty() ? Fate.SPENT : Fate.GONE;
+        return !takenAt.isEmpty() || workers.isEmpty() ? Fate.SPENT : Fate.GONE;
     }
 
     /** Beside a port at which takes confirm, one that gets every attempt only gives out copies. */
@@ -87,7 +93,7 @@ final class Whereabouts {
 
     /** For a port at which no take has confirmed. Its workers may be late, unless they are likelier to be behind a buffer or a filter. */
     private boolean mayAwaitWorkers(Port port, boolean isHeld) {
-        return port.way.lossy()
+        return (port.way.lossy() || port.way.routed())
                 && (port.said.getAwaited()
                         || (!isHeld
                                 && !port.said.getHidesTicket()

@@ -149,8 +149,32 @@ final class CancelTest {
     }
 
     @Test
-    void alsoWhileThatLiesInABuffer() {
-        Lockstep cluster = new Lockstep(JOBS.replace("sync(w", "fifo<9>(w"), "");
+    void alsoWhileItsRenewalsCannotBeRefused() {
+        Lockstep cluster = new Lockstep(JOBS.replace("w, result,", "w, r,").replace(" }", " fifo<9>(result, r) }"), "");
+        Service in = cluster.open("in");
+        Service work = cluster.open("work");
+        Service result = cluster.open("result");
+        in.put(item(1, 0));
+        work.takeAll(2);
+        cluster.run(100);
+        cluster.open("cancel").put(json("1"));
+        cluster.run(100);
+        in.put(item(1, 1));
+        for (int renewal = 0; renewal < 6; renewal++) {
+            result.put(report(work.taken.getFirst(), "'extend':true"));
+            cluster.run(LEASE_MILLIS / 2);
+        }
+        assertThat(work.taken).hasSize(1);
+        cluster.run(LEASE_MILLIS / 2 + 100);
+        assertThat(work.taken).hasSize(2);
+    }
+
+    @Test
+    void alsoWhileThatLiesInABufferThoughItsCopyIsRead() {
+        Lockstep cluster = new Lockstep(
+                JOBS.replace("gone) {", "gone, copy) {").replace("sync(w", "fifo<9>(w, copy) fifo<9>(w"), "");
+        cluster.open("work").session.confirmRetries();
+        cluster.open("copy").takeAll(9);
         Service in = cluster.open("in");
         in.put(item(1, 0));
         cluster.run(100);
@@ -158,7 +182,7 @@ final class CancelTest {
         cluster.run(100);
         in.put(item(1, 1));
         cluster.run(3 * LEASE_MILLIS);
-        Service work = cluster.open("work");
+        Service work = cluster.open("work", "back");
         work.takeAll(2);
         cluster.run(LEASE_MILLIS - 100);
         assertThat(work.taken).hasSize(1);

@@ -22,6 +22,7 @@ class SilentWorkerTest {
     record Way(String channels, String placement) {
         String definition() {
             return "(in, work, result, out, failed" + (channels.contains("copy") ? ", copy" : "")
+                    + (channels.contains("audit") ? ", audit" : "")
                     + ") { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) " + channels + " }";
         }
 
@@ -320,11 +321,49 @@ class SilentWorkerTest {
     @Test
     void andForItsOwnKindOfWorkerThoughAnotherKindHasCome() {
         String filters = "filter<\"value.job == 1\">(w, m) fifo<9>(m, copy) filter<\"value.job != 1\">(w, work)";
-        Lockstep cluster = new Way(filters, "m=0 copy=1 work=2").deploy();
+        Lockstep cluster = new Way(filters + " fifo<9>(w, audit)", "m=0 copy=1 work=2 audit=0").deploy();
         confirming(cluster, "other").take();
+        cluster.open("audit").takeAll(9);
         putJob(cluster, 6500);
 
         assertThat(failures(cluster)).isEmpty();
+    }
+
+    @Test
+    void andBehindARouterWhoseOtherWayIsClear() {
+        Lockstep cluster =
+                new Way("xrouter(w, m[1..2]) fifo<9>(m[1], work) fifo<9>(m[2], copy)", "work=1 copy=0").deploy();
+        List<Service> workers = List.of(confirming(cluster, "one"), cluster.open("copy", "another"));
+        workers.getLast().session.confirmRetries();
+        putJob(cluster, 6500);
+        workers.forEach(worker -> worker.takeAll(3));
+        cluster.run(500);
+
+        assertThat(workers.stream().flatMap(worker -> attempts(worker).stream()))
+                .containsExactly(1);
+    }
+
+    @Test
+    void andInABufferThatAChangeHasAdded() {
+        Lockstep cluster = new Lockstep(DIRECT.definition().replace("3, 100", "1, 100"), DIRECT.shards());
+        putJob(cluster, 100);
+        cluster.change(DIRECT.definition().replace("3, 100", "1, 100").replace("sync", "fifo<9>"), DIRECT.shards())
+                .finish();
+        cluster.run(3500);
+
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @Test
+    void aFilterBeforeARouterCountsThoughOnePortHasNoTake() {
+        String way = "sync(w, j[1]) sync(w, j[2]) join<\"0\", \"1h\", 9>(j[1..2], g, audit) filter<\"false\">(g, m)"
+                + " xrouter(m, n[1..2]) sync(n[1], work) sync(n[2], copy)";
+        Lockstep cluster = new Way(way, "work=0").deploy();
+        confirming(cluster, "idle").take();
+        cluster.open("copy", "gone").session.confirmRetries();
+        putJob(cluster, 4200);
+
+        assertThat(failures(cluster)).hasSize(1);
     }
 
     @ParameterizedTest

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * Adds {@code cancel} and {@code cancelled} to a model, which sees only the entries from 0 on. The others are the pieces that wait at {@code cancelled},
  * counted down from -1. Those take no places. A piece's turn is 1 if more follow.
  *
- * <p>A server refuses a put that would only extend a cancelled job. Here it passes, and either way nothing changes.
+ * <p>A server refuses a put that would only extend a cancelled job. Here it passes, as one does that cannot be refused.
  */
 final class CancellingModel extends KeyedModel {
     private final KeyedModel plain;

@@ -81,8 +81,7 @@ public final class Failures {
      * Whether a stored item, offered at {@code node}, may be at fault by itself: it {@link #mayFail}, and no partner that is tried gets it
      * through all its expressions.
      */
-    public static boolean mayBeAtFault(
-            Wiring wiring, int node, Value item, Holdings holdings) {
+    public static boolean mayBeAtFault(Wiring wiring, int node, Value item, Holdings holdings) {
         return mayFail(wiring, node, item, holdings)
                 && Stream.concat(Stream.of(item), PARTNERS.stream())
                         .allMatch(partner -> mayFail(wiring, node, item, holdings, partner));
@@ -104,8 +103,7 @@ public final class Failures {
      * Whether {@code item}, offered at {@code node}, can get to an expression that fails on it, whether or not the rest
      * of that step is ready. An expression that also reads another input of its automaton is taken to fail.
      */
-    public static boolean mayFail(
-            Wiring wiring, int node, Value item, Holdings holdings) {
+    public static boolean mayFail(Wiring wiring, int node, Value item, Holdings holdings) {
         return mayFail(wiring, node, item, holdings, null);
     }
 
@@ -113,12 +111,7 @@ public final class Failures {
      * @param partner if not null, it stands in for all cells, and at the inputs that take any. No filter or guard then stops an item, since
      *     the partner may have swayed it.
      */
-    private static boolean mayFail(
-            Wiring wiring,
-            int node,
-            Value item,
-            Holdings holdings,
-            @Nullable Value partner) {
+    private static boolean mayFail(Wiring wiring, int node, Value item, Holdings holdings, @Nullable Value partner) {
         ArrayDeque<Visit> open = new ArrayDeque<>(List.of(new Visit(node, item, new BitSet())));
         for (int visits = 0; !open.isEmpty(); visits++) {
             Visit visit = open.remove();

@@ -191,7 +191,16 @@ final class JobsModel extends KeyedModel {
     private @Nullable Entry answered(SortedMap<Long, Entry> held, long id, JsonNode result, long nowNs) {
         Entry job = requireNonNull(held.get(id));
         if (isCancelled(job)) {
-            return result.has("extend") ? job : null;
+            return result.has("extend")
+                    ? new Entry(
+                            job.key(),
+                            job.items(),
+                            INSIDE,
+                            CANCELLED,
+                            nowNs,
+                            after(nowNs, jobs.leaseMillis()),
+                            job.ticket())
+                    : null;
         }
         if (result.has("extend")) {
             boolean confirmed =

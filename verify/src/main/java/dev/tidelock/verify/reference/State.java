@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 public record State(
         Map<Integer, List<Value>> buffers,
         Map<Cell, Value> cells,
-        Map<Integer, SortedMap<Long, KeyedModel.Entry>> keyed) implements Failures.Holdings {
+        Map<Integer, SortedMap<Long, KeyedModel.Entry>> keyed)
+        implements Failures.Holdings {
     @Override
     public @Nullable Value cell(CellFailures.Cell cell) {
         return cell(cell.channel(), cell.index());

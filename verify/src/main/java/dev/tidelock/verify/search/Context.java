@@ -65,7 +65,9 @@ final class Context {
                         move.region(),
                         null,
                         sources.stream().boxed().toList(),
-                        port -> wiring.isPut(port) ? instant.requests.getOrDefault(port, List.of()) : instant.waiting(port)),
+                        port -> wiring.isPut(port)
+                                ? instant.requests.getOrDefault(port, List.of())
+                                : instant.waiting(port)),
                 other -> {
                     if (sources(other).equals(sources)) {
                         Streams.zip(picks(other).stream(), picks(move).stream(), List::of)
