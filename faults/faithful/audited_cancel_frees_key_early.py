@@ -9,7 +9,7 @@ looks at `job.cancelled` every 20 ms. With --control nobody reads the audit."""
 import time
 
 from harness import services
-from harness.cluster import Cluster, Verdict, finish, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 BODY = """(in, work, audit, result, out, failed, cancel, cancelled) {
   cancellablejobs<"value.id", "6s", 3, 1000>(in, given, result, out, failed, cancel, cancelled)

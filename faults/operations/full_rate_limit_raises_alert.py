@@ -12,7 +12,8 @@ import time
 
 from harness.cluster import Cluster, Verdict, options, run
 
-LIMIT = '(in, out) { transformer<"0">(in, permit) delay<"1h", 2>(permit, back) syncdrain(back, back) fifo<100000>(in, out) }'
+LIMIT = """(in, out) { transformer<"0">(in, permit) delay<"1h", 2>(permit, back)
+    syncdrain(back, back) fifo<100000>(in, out) }"""
 
 
 def case() -> Verdict:
