@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
@@ -25,6 +26,14 @@ import java.util.function.UnaryOperator;
 public record Plan(List<Part> parts, Map<String, Integer> portShards, int regions, int fragments, List<Place> nodes) {
     /** The region is numbered as in {@link dev.tidelock.model.Fragment#region}. */
     public record Place(int region, int shard) {}
+
+    /** The same, with the parts on those shards after all others. */
+    public Plan endingWith(Set<Integer> shards) {
+        List<Part> ordered = parts.stream()
+                .sorted(Comparator.comparing(part -> shards.contains(part.shard())))
+                .toList();
+        return new Plan(ordered, portShards, regions, fragments, nodes);
+    }
 
     public Plan with(Settings settings) {
         return new Plan(

@@ -2,10 +2,5 @@ package dev.tidelock.engine;
 
 import dev.tidelock.model.Operation;
 
-/**
- * A client that has outcomes, for {@code done < seq < nextSeq}, at a port that no longer runs.
- *
- * @param takesAhead as for {@link Stake.Kind#UNACKNOWLEDGED}
- */
-public record KeptClient(
-        String port, Operation operation, String client, long done, long nextSeq, long keptBytes, boolean takesAhead) {}
+/** A client that has outcomes, for {@code done < seq < nextSeq}, at a port that no longer runs. */
+public record KeptClient(String port, Operation operation, String client, long done, long nextSeq, long keptBytes) {}

@@ -16,6 +16,8 @@ public record Stake(Kind kind, @Nullable String client, long count) {
         /** Items that every present subscriber has had, and that are kept for later ones. */
         REPLAY,
         /** Items that were taken for a reader which takes ahead, so that its program may never have seen them. */
-        UNACKNOWLEDGED
+        UNACKNOWLEDGED,
+        /** Cancelled attempts whose handlers may still run, so that their keys' next jobs must wait. */
+        CANCELLED_ATTEMPTS
     }
 }

@@ -46,7 +46,7 @@ final class ClosedPortCensus {
         Map<String, List<KeptOutcomes>> answers = calls.answers(
                 rows,
                 row -> KeptOutcomes.at(
-                        catalog, Objects.requireNonNull(catalog.deployments().get(row)), null, leaders, PATIENCE));
+                        Objects.requireNonNull(catalog.deployments().get(row)), null, leaders, PATIENCE));
         Map<Port, List<Inspect.Client>> clients = new LinkedHashMap<>();
         answers.values()
                 .forEach(all -> all.forEach(kept -> clients.computeIfAbsent(kept.port(), _ -> new ArrayList<>())

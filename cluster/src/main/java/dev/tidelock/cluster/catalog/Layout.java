@@ -101,8 +101,18 @@ public record Layout(
     /** A port, and the fragment that has it. */
     public record PortPlace(Operation operation, Place place) {}
 
-    /** A port that runs no more, and the shard that keeps its outcomes. */
-    public record ClosedPort(Operation operation, int shard) {
+    /**
+     * A port that runs no more, and the shard that keeps its outcomes.
+     *
+     * @param handedOn whether another connector has gone on from a copy of it, so that it only answers repeats. It needs level 4.
+     */
+    public record ClosedPort(
+            Operation operation,
+            int shard,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean handedOn) {
+        public ClosedPort(Operation operation, int shard) {
+            this(operation, shard, false);
+        }
         /** A name may have been a port of each direction. */
         public static String key(String name, Operation operation) {
             return operation + " " + name;
@@ -167,6 +177,12 @@ public record Layout(
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** See {@link ClosedPort#handedOn}. */
+    public boolean hasHandedOn(String takePort) {
+        ClosedPort port = closedPort(takePort, Operation.TAKE);
+        return port != null && port.handedOn();
     }
 
     /** The buffers that no put's item can reach. */
@@ -264,7 +280,8 @@ public record Layout(
                 new LinkedHashMap<>(Maps.transformValues(
                         ports, port -> new PortPlace(port.operation(), place.apply(port.place())))),
                 new LinkedHashMap<>(Maps.transformValues(
-                        closedPorts, port -> new ClosedPort(port.operation(), shard.applyAsInt(port.shard())))),
+                        closedPorts,
+                        port -> new ClosedPort(port.operation(), shard.applyAsInt(port.shard()), port.handedOn()))),
                 fragments.stream()
                         .map(alike ->
                                 new FragmentPlace(shard.applyAsInt(alike.shard()), alike.nodes(), alike.regions()))

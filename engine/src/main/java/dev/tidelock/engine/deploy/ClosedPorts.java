@@ -106,7 +106,6 @@ public final class ClosedPorts {
                 ledger.client(),
                 ledger.done(),
                 ledger.nextSeq(),
-                ledger.keptBytes(),
-                takes && PortAsset.takesAhead(ledger, port.generations().wasResumed(ledger.lane())));
+                ledger.keptBytes());
     }
 }

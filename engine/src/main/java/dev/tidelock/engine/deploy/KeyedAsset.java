@@ -41,11 +41,20 @@ record KeyedAsset(PartStore part, KeyedStore keyed) implements Asset {
     public List<Stake> stakes() {
         return switch (keyed.definition) {
             case Primitive.Log _ -> stakesOf(requireNonNull(keyed.log));
-            // What else a jobs remembers matters only while the buffer lasts.
-            case Primitive.Jobs _ -> List.of();
+            case Primitive.Jobs _ -> stakesOfJobs();
             case Primitive.Delay _, Primitive.Join _, Primitive.Mailbox _, Primitive.Bag _, Primitive.Pool _ ->
                 List.of();
         };
+    }
+
+    /** It takes a scan of the rows, which is spared while its jobs forbid just as much. */
+    private List<Stake> stakesOfJobs() {
+        long attempts = keyed.held() > 0
+                ? 0
+                : keyed.rows().stream()
+                        .filter(row -> row.isCancelledLease() && !row.key.isEmpty())
+                        .count();
+        return attempts == 0 ? List.of() : List.of(new Stake(Stake.Kind.CANCELLED_ATTEMPTS, null, attempts));
     }
 
     private List<Stake> stakesOf(LogStore log) {

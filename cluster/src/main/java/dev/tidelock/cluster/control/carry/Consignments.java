@@ -15,7 +15,6 @@ import dev.tidelock.cluster.catalog.Heirs.Share;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.shard.order.Orders.Consignment;
 import dev.tidelock.cluster.shard.query.PartPorts;
-import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stake;
 import dev.tidelock.engine.Stock;
@@ -73,7 +72,7 @@ public final class Consignments {
             }
         }
         sendPorts(stocks, after.plan().parts().getFirst().shard());
-        sendHistories(stocks, after.plan());
+        sendHistories(stocks, after);
     }
 
     /** For the ports' stocks alone. */
@@ -236,13 +235,14 @@ public final class Consignments {
         });
     }
 
-    /** Any part can keep any steps. Those that can stay on their shard do, so that no chunk is copied. */
-    private void sendHistories(List<Found> stocks, Plan after) {
-        List<Integer> shards = after.parts().stream().map(Part::shard).toList();
-        Recording recording = after.settings().history();
+    /** Any part can keep any steps. Those that can stay on their shard do, so that no chunk is copied. The others are spread, unless that might put them on a single site. */
+    private void sendHistories(List<Found> stocks, Definition after) {
+        List<Integer> shards = after.plan().parts().stream().map(Part::shard).toList();
+        int keepers = after.placement().stream().anyMatch(rule -> rule.durability() != null) ? 1 : shards.size();
+        Recording recording = after.plan().settings().history();
         for (Found found : stocks) {
             if (found.stock().isHistory()) {
-                int shard = shards.contains(found.shard()) ? found.shard() : shards.get(found.shard() % shards.size());
+                int shard = shards.contains(found.shard()) ? found.shard() : shards.get(found.shard() % keepers);
                 send(shard, 0, found, Move.history(recording == null ? 0 : recording.keepMs()));
             }
         }

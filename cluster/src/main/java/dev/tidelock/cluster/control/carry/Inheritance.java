@@ -135,7 +135,9 @@ public final class Inheritance {
     /** Such a buffer counts as empty, and such a cell starts afresh. Their items go with the old part. */
     private void drop(List<String> names) {
         for (Stock stock : List.copyOf(unassigned.values())) {
-            if (stock.kind().port() || (stock.items() == 0 && stock.span() == null) || !names.contains(stock.name())) {
+            if (stock.kind().port()
+                    || (stock.items() == 0 && !Losses.needsHeir(stock))
+                    || !names.contains(stock.name())) {
                 continue;
             }
             dropped += stock.items();

@@ -24,7 +24,7 @@ public final class Losses {
     /** Whether clients count on the buffer itself, whatever feeds it and even if it is empty. Only an operator's flag ends it. */
     static boolean needsHeir(Stock stock) {
         return stock.stakes().stream().anyMatch(stake -> switch (stake.kind()) {
-            case OFFSETS, REPLAY -> true;
+            case OFFSETS, REPLAY, CANCELLED_ATTEMPTS -> true;
             case UNACKNOWLEDGED -> false;
         });
     }
@@ -66,6 +66,10 @@ public final class Losses {
 
     /** Of a stock that {@link #needsHeir}. */
     static String inWords(Stock stock) {
+        if (stock.has(Stake.Kind.CANCELLED_ATTEMPTS)) {
+            return Difference.called(stock.kind(), stock.name())
+                    + " holds keys back until their cancelled jobs are reported or their leases run out";
+        }
         return Difference.called(stock.kind(), stock.name()) + " is a log with offsets and subscribers"
                 + (stock.has(Stake.Kind.REPLAY)
                         ? ", and keeps " + Difference.items(stock.items())

@@ -48,13 +48,12 @@ public record Collects(CatalogWriter writer, Deployer deployer, LeaderCalls lead
     }
 
     private Collect.Reply collectAt(String name, Collect request) {
-        Catalog catalog = writer.committed();
-        Deployment row = catalog.deployments().get(name);
+        Deployment row = writer.committed().deployments().get(name);
         Collect.Place after = request.after();
         String port = request.port().substring(request.port().indexOf('/') + 1);
         List<KeptOutcomes> all = row == null
                 ? List.of()
-                : KeptOutcomes.at(catalog, row, request.client(), leaders, PATIENCE).stream()
+                : KeptOutcomes.at(row, request.client(), leaders, PATIENCE).stream()
                         .filter(kept -> kept.client().port().equals(port))
                         .sorted(Comparator.comparing(KeptOutcomes::port, IN_ORDER))
                         .toList();

@@ -4,7 +4,6 @@ import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.rollout.Legacy;
 import dev.tidelock.cluster.shard.query.ClosedPortQueries;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
@@ -29,17 +28,15 @@ public record KeptOutcomes(String connector, Queries.PartOf part, KeptClient cli
      *
      * @param name null for those of all clients
      */
-    public static List<KeptOutcomes> at(
-            Catalog catalog, Deployment row, @Nullable String name, LeaderCalls leaders, Duration patience) {
-        // A twin has had a copy of all takes but those that release 0.6.0 let a new division strand.
-        boolean handedOn = Legacy.twinOf(catalog, row.name(), row.layout()) != null;
+    public static List<KeptOutcomes> at(Deployment row, @Nullable String name, LeaderCalls leaders, Duration patience) {
         return shards(row).stream()
                 .map(shard -> new Queries.PartOf(shard, row.layout().id()))
                 .flatMap(part -> leaders
                         .call(part.shard(), ClosedPortQueries.LIST, new ClosedPortQueries.Listing(part, name), patience)
                         .all()
                         .stream()
-                        .filter(client -> !handedOn || client.takesAhead() || client.operation() == Operation.PUT)
+                        .filter(client -> client.operation() == Operation.PUT
+                                || !row.layout().hasHandedOn(client.port()))
                         .map(client -> new KeptOutcomes(row.name(), part, client)))
                 .toList();
     }
@@ -47,7 +44,8 @@ public record KeptOutcomes(String connector, Queries.PartOf part, KeptClient cli
     private static List<Integer> shards(Deployment row) {
         String history = Layout.ClosedPort.key(Stock.HISTORY, Operation.TAKE);
         return row.layout().closedPorts().entrySet().stream()
-                .filter(port -> !port.getKey().equals(history))
+                .filter(port ->
+                        !port.getKey().equals(history) && !port.getValue().handedOn())
                 .map(port -> port.getValue().shard())
                 .distinct()
                 .toList();

@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
-import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -32,6 +31,7 @@ import dev.tidelock.model.Settings;
 import dev.tidelock.net.Levels;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,28 +86,21 @@ public final class PartitionDeploys {
             boolean plain = asked.request().partitions() == null && whole.equals(name) && !partitions.concerns(whole);
             if (!plain) {
                 deployer.whenSettled(partitions.known(name), () -> true);
+                return new Call(asked, attempt).answer();
             }
-            CheckedDeploy checked = withRunningSettings(asked);
-            if (!plain) {
-                return new Call(checked.request(), checked.digest(), attempt).answer();
-            }
+            CheckedDeploy checked = over(asked, writer.committed().deployed(name));
             return attempt.isQuestion()
                     ? deployer.compareSettled(checked.request(), checked.digest())
                     : Optional.of(deployer.deploySettled(checked.request(), checked.digest(), attempt));
         });
     }
 
-    /** Those of the name itself, or else of the first of its family that runs. */
-    private CheckedDeploy withRunningSettings(CheckedDeploy asked) {
-        String name = asked.request().name();
-        Catalog catalog = writer.committed();
-        Optional<Layout> running = Optional.ofNullable(catalog.deployed(name))
-                .or(() -> catalog.deployments().family(PartitionNames.wholeOf(name)).stream()
-                        .filter(row -> !row.isStopped())
-                        .findFirst())
-                .map(Deployment::layout);
+    /** With that row's value of each setting that was not named. */
+    private CheckedDeploy over(CheckedDeploy asked, @Nullable Deployment running) {
         // A wide definition is costly to read, and the same digest means that it has no other settings.
-        return asked.over(running.filter(layout -> !layout.digest().equals(asked.digest()))
+        return asked.over(Optional.ofNullable(running)
+                .map(Deployment::layout)
+                .filter(layout -> !layout.digest().equals(asked.digest()))
                 .map(layout -> writer.definition(layout.id()))
                 .map(definition -> definition.plan().settings())
                 .orElse(Settings.DEFAULT));
@@ -127,19 +120,31 @@ public final class PartitionDeploys {
 
         private final List<String> targets;
 
-        Call(Deploy request, String digest, Attempt attempt) {
-            this.request = request;
-            this.digest = digest;
+        /** What the deploy means for the partitions that run, by their digests. Each keeps its own settings. */
+        private final Map<String, CheckedDeploy> byDigest = new HashMap<>();
+
+        Call(CheckedDeploy asked, Attempt attempt) {
             this.attempt = attempt;
-            whole = PartitionNames.wholeOf(request.name());
+            String name = asked.request().name();
+            whole = PartitionNames.wholeOf(name);
             family = writer.committed().deployments().family(whole);
             running = family.stream().filter(row -> !row.isStopped()).toList();
+            Deployment own = writer.committed().deployed(name);
+            List<Deployment> concerned = own == null ? running : List.of(own);
+            concerned.forEach(row -> byDigest.computeIfAbsent(row.layout().digest(), _ -> over(asked, row)));
+            CheckedDeploy usual = concerned.isEmpty() ? over(asked, null) : meantFor(concerned.getFirst());
+            request = usual.request();
+            digest = usual.digest();
             wanted = wanted();
             targets = wanted == null || !whole.equals(request.name())
                     ? List.of(request.name())
                     : IntStream.range(0, wanted.count())
                             .mapToObj(index -> PartitionNames.of(whole, index))
                             .toList();
+        }
+
+        private CheckedDeploy meantFor(Deployment row) {
+            return requireNonNull(byDigest.get(row.layout().digest()));
         }
 
         /** How the name was divided last, even if it has been undeployed since. */
@@ -211,9 +216,8 @@ public final class PartitionDeploys {
             List<String> missing = targets.stream()
                     .filter(name -> writer.committed().deployed(name) == null)
                     .toList();
-            List<String> outdated = present().stream()
-                    .filter(row -> !deployer.isSame(row.layout(), digest))
-                    .map(Deployment::name)
+            List<Deployment> outdated = present().stream()
+                    .filter(row -> !deployer.isSame(row.layout(), meantFor(row).digest()))
                     .toList();
             if (missing.isEmpty() && outdated.isEmpty()) {
                 if (attempt.isQuestion()) {
@@ -242,12 +246,15 @@ public final class PartitionDeploys {
                     .toList();
         }
 
-        private List<Deploy.Reply> change(List<String> outdated) {
+        private List<Deploy.Reply> change(List<Deployment> outdated) {
             if (wanted == null) {
                 return List.of(deployer.deploySettled(request, digest, attempt));
             }
-            Partitions.Results<Deploy.Reply> results = partitions.each(
-                    outdated, name -> deployer.deploy(request.forPartition(name, wanted), digest, attempt));
+            Map<String, Deployment> rows = Maps.uniqueIndex(outdated, Deployment::name);
+            Partitions.Results<Deploy.Reply> results = partitions.each(List.copyOf(rows.keySet()), name -> {
+                CheckedDeploy own = meantFor(requireNonNull(rows.get(name)));
+                return deployer.deploy(own.request().forPartition(name, wanted), own.digest(), attempt);
+            });
             return results.orRefuse(
                     request.confirm()
                             ? "all but " + results.refusals().size() + " of the " + targets.size()
@@ -280,10 +287,8 @@ public final class PartitionDeploys {
         /** Refuses the call, before it has changed anything, if the install of any of those would be refused. */
         private JointStart rehearse(Recipe recipe, List<String> names) {
             JointStart start = rollouts.jointStart(names);
-            var unsaved = new Edit(writer.committed());
-            admit(unsaved, names);
-            start.require(
-                    whole, Maps.transformValues(place(unsaved, recipe, names, start, wanted), Placed::definition));
+            Map<String, Placed> unsaved = place(new Edit(writer.committed()), recipe, names, start, false);
+            start.require(whole, Maps.transformValues(unsaved, Placed::definition));
             return start;
         }
 
@@ -302,6 +307,18 @@ public final class PartitionDeploys {
         }
 
         private Optional<Deploy.Reply> repartition() {
+            List<String> settings = byDigest.values().stream()
+                    .map(own -> String.join(", ", own.request().fullSettings().chosen()))
+                    .map(chosen -> chosen.isEmpty() ? "the defaults" : chosen)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            if (settings.size() > 1) {
+                throw Refusals.of(
+                        "the partitions of " + whole + " differ in their settings",
+                        settings,
+                        "name those that the new ones are to have");
+            }
             List<String> difference = repartitioningInWords();
             if (!request.confirm()) {
                 return Optional.of(reply(running.getFirst().layout(), true, false, difference));
@@ -377,8 +394,12 @@ public final class PartitionDeploys {
         }
 
         private Map<String, Placed> place(
-                Edit edit, Recipe usual, List<String> names, JointStart start, @Nullable Partitioning partitioning) {
+                Edit edit, Recipe usual, List<String> names, JointStart start, boolean isNew) {
             PrimitiveIterator.OfLong ids = edit.layoutIds(names.size());
+            admit(edit, names);
+            Partitioning partitioning = wanted != null && isNew
+                    ? wanted.inEpoch(edit.version(), family.stream().anyMatch(row -> !row.keepsNothing()))
+                    : wanted;
             Settings settings = usual.settings().with(partitioning);
             Slots slots = usual.forPartition(names.getFirst(), settings).slots(edit, roster);
             Map<String, Placed> all = new LinkedHashMap<>();
@@ -396,12 +417,8 @@ public final class PartitionDeploys {
         private void install(
                 Edit edit, Recipe usual, List<String> names, JointStart start, Map<String, Deployment> closed) {
             boolean isNew = !closed.isEmpty() || redivides();
-            Partitioning partitioning = wanted != null && isNew
-                    ? wanted.inEpoch(edit.version(), family.stream().anyMatch(row -> !row.keepsNothing()))
-                    : wanted;
-            admit(edit, names);
             for (Map.Entry<String, Placed> placed :
-                    place(edit, usual, names, start, partitioning).entrySet()) {
+                    place(edit, usual, names, start, isNew).entrySet()) {
                 String name = placed.getKey();
                 Layout layout = placed.getValue().layout();
                 Deployment before = closed.get(name);

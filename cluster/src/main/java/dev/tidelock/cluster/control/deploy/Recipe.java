@@ -13,6 +13,7 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.place.Meshes;
 import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Partitioning;
@@ -21,6 +22,7 @@ import dev.tidelock.model.Settings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,11 @@ record Recipe(
         if (edit.base().level() >= Meshes.LEVEL) {
             plan = Meshes.whereTheyPay(plan, slots.all());
         }
+        // The first part keeps what no other is the heir of, so it must outlast a site if any does.
+        plan = plan.endingWith(slots.all().stream()
+                .filter(ShardSlot::siteDurable)
+                .map(ShardSlot::id)
+                .collect(Collectors.toSet()));
         slots.makeUsed(plan, edit);
         Definition definition = new Definition(connector, rules, plan.with(settings), intent);
         edit.put(id, definition);

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.catalog.Undeploying;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.rollout.JointStop;
+import dev.tidelock.cluster.control.rollout.Legacy;
 import dev.tidelock.cluster.control.rollout.Removal;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
@@ -50,7 +51,7 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
             if (known == null || !known.isStopped()) {
                 stop(request);
             } else if (request.forget() && !request.force() && !known.keepsNothing()) {
-                Removal.requireDone(name, rollouts.glance(name, known.layout()));
+                requireDone(known);
             }
             long dropped = request.force() ? tellDropped(name, callId) : 0;
             if (request.forget()) {
@@ -79,7 +80,7 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
                                 .filter(row -> row.isStopped() && !row.keepsNothing())
                                 .toList(),
                         row -> {
-                            Removal.requireDone(row.name(), rollouts.glance(row.name(), row.layout()));
+                            requireDone(row);
                             return true;
                         });
             }
@@ -92,6 +93,11 @@ public record Undeploys(CatalogWriter writer, Deployer deployer, Rollouts rollou
         }
         return new Undeploy.Reply(
                 request.name(), dropped.stream().mapToLong(Long::longValue).sum());
+    }
+
+    private void requireDone(Deployment stopped) {
+        List<Found> stocks = rollouts.glance(stopped.name(), stopped.layout());
+        Removal.requireDone(stopped.name(), Legacy.unlessHandedOn(stocks, stopped.layout()));
     }
 
     private void stopTogether(List<Deployment> running, boolean toForget) {

@@ -21,6 +21,7 @@ import dev.tidelock.cluster.shard.query.HistoryQueries;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.model.Recording;
+import dev.tidelock.net.Levels;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +44,8 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
     private State install(Installing state) {
         Layout layout = state.layout();
         Layout earlier = state.earlier();
-        var legacy = new Legacy(earlier, awaitTwin(state), orders::count);
+        Deployment twin = awaitTwin(state);
+        var legacy = new Legacy(earlier, twin == null ? null : twin.layout(), orders::count);
         List<Layout> sources = legacy.sources.isEmpty() ? List.of(layout) : legacy.sources;
         boolean redivided = state.repartitioned() || legacy.isFromTwin();
         Definition definition = row.definition(layout);
@@ -66,12 +68,12 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
         return new Starting(layout.withClosedPorts(consignments.closedPorts()), earlier, Fetch.BEGUN);
     }
 
-    /** The layout of the {@linkplain Legacy twin} that ran last, once that has withdrawn its saved requests. */
-    private @Nullable Layout awaitTwin(Deploying state) {
+    /** The {@linkplain Legacy twin} that ran last, once that has withdrawn its saved requests. */
+    private @Nullable Deployment awaitTwin(Deploying state) {
         for (Deadline deadline = Deadline.after(PartOrders.PATIENCE); !deadline.passed(); Waiting.sleep(TWIN_POLL)) {
             Deployment twin = Legacy.twinOf(row.catalog(), row.name(), state.earlier());
             if (twin == null || !(twin.state() instanceof Undeploying)) {
-                return twin != null && twin.isStopped() ? twin.layout() : null;
+                return twin != null && twin.isStopped() ? twin : null;
             }
         }
         throw Waiting.unavailable("the connector that it replaces has yet to stop");
@@ -109,7 +111,12 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
 
     private Deployment start(Starting state) {
         Layout earlier = state.earlier();
-        List<Integer> sources = Stream.concat(Stream.ofNullable(earlier), Stream.ofNullable(awaitTwin(state)))
+        Deployment twin = awaitTwin(state);
+        if (twin != null && row.level() >= Levels.FOURTH) {
+            row.writeStopped(twin, Legacy.handedOn(twin.layout()));
+        }
+        List<Integer> sources = Stream.concat(
+                        Stream.ofNullable(earlier), Stream.ofNullable(twin).map(Deployment::layout))
                 .flatMap(source -> source.shards().stream())
                 .toList();
         if (sources.isEmpty()) {

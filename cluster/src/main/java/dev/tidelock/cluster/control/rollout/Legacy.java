@@ -7,13 +7,17 @@ import dev.tidelock.cluster.catalog.Heirs;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.control.carry.Consignments;
+import dev.tidelock.cluster.control.carry.Difference;
 import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Inheritance;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.net.Levels;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * What a name that is deployed afresh inherits: the ports' stocks and the history of its own earlier layout.
  *
  * <p>A port without partitions counts as its partition 0, so {@code NAME} and {@code NAME@0} are <i>twins</i>. If the twin ran last, the take
- * ports come from that, and their readers' numbers go on. The twin keeps them too, for repeats.
+ * ports come from that, and their readers' numbers go on. The twin keeps them too, but only for repeats.
  */
 public final class Legacy {
     final List<Found> stocks;
@@ -34,15 +38,19 @@ public final class Legacy {
 
     private final Set<String> portsOfTwin;
 
+    /** Its own take ports that give way to the twin's, though the twin never had them. Only a division before level 4 leaves such. */
+    private final List<Stock> replaced;
+
     /** @param twin see {@link #twinOf} */
     Legacy(@Nullable Layout earlier, @Nullable Layout twin, Function<Layout, List<Found>> count) {
         List<Found> readers =
                 ports(twin, count).filter(found -> isTakePort(found.stock())).toList();
         portsOfTwin = readers.stream().map(found -> found.stock().name()).collect(Collectors.toSet());
-        List<Found> own = ports(earlier, count)
-                .filter(found -> !isTakePort(found.stock())
-                        || !portsOfTwin.contains(found.stock().name()))
-                .toList();
+        Map<Boolean, List<Found>> isReplaced = ports(earlier, count)
+                .collect(Collectors.partitioningBy(found -> isTakePort(found.stock())
+                        && portsOfTwin.contains(found.stock().name())));
+        List<Found> own = isReplaced.getOrDefault(false, List.of());
+        replaced = Found.stocks(isReplaced.getOrDefault(true, List.of()));
         stocks = Stream.concat(own.stream(), readers.stream()).toList();
         sources = Stream.concat(
                         Stream.ofNullable(own.isEmpty() ? null : earlier),
@@ -65,8 +73,25 @@ public final class Legacy {
 
     private static Stream<Found> ports(@Nullable Layout layout, Function<Layout, List<Found>> count) {
         return Stream.ofNullable(layout)
-                .flatMap(source -> count.apply(source).stream())
+                .flatMap(source -> unlessHandedOn(count.apply(source), source).stream())
                 .filter(found -> found.stock().kind().port());
+    }
+
+    /** Without the take ports from which a twin has gone on. */
+    public static List<Found> unlessHandedOn(List<Found> stocks, Layout layout) {
+        return stocks.stream()
+                .filter(found -> !isTakePort(found.stock())
+                        || !layout.hasHandedOn(found.stock().name()))
+                .toList();
+    }
+
+    /** The twin's layout, once its take ports are the heir's. */
+    static Layout handedOn(Layout twin) {
+        String history = Layout.ClosedPort.key(Stock.HISTORY, Operation.TAKE);
+        Map<String, Layout.ClosedPort> ports = new LinkedHashMap<>(twin.closedPorts());
+        ports.replaceAll((key, port) -> new Layout.ClosedPort(
+                port.operation(), port.shard(), port.operation() == Operation.TAKE && !key.equals(history)));
+        return twin.withClosedPorts(ports);
     }
 
     private static boolean isTakePort(Stock stock) {
@@ -92,6 +117,16 @@ public final class Legacy {
                     "the numbers of the readers of " + name + " could not go on",
                     portsOfTwin.stream().sorted().map(port -> "port " + port).toList(),
                     "bring all servers to this release, and run `tidelock upgrade --finish`");
+        }
+        List<String> kept = replaced.stream()
+                .filter(port -> port.items() > 0)
+                .map(port -> "port " + port.name() + " keeps " + Difference.items(port.items()))
+                .toList();
+        if (!kept.isEmpty()) {
+            throw Refusals.of(
+                    name + " has takes from an earlier division, for which no client has said done",
+                    kept,
+                    "`inspect` lists their clients, and `collect` gets them");
         }
         List<String> losses = stocks.isEmpty()
                 ? List.of()

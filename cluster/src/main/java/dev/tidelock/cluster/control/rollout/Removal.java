@@ -63,12 +63,12 @@ public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) 
     }
 
     /** Throws, with one of the two pieces of advice, unless the buffers and cells can go. */
-    public static void requireEmpty(String name, Losses losses, String forItems, String forOffsets) {
+    public static void requireEmpty(String name, Losses losses, String forItems, String forTheRest) {
         if (!losses.undelivered().isEmpty()) {
             throw Refusals.of(name + " has undelivered items", losses.undelivered(), forItems);
         }
         if (!losses.lasting().isEmpty()) {
-            throw Refusals.of(name + " has a log whose offsets would begin again", losses.lasting(), forOffsets);
+            throw Refusals.of(name + " has state that its clients count on", losses.lasting(), forTheRest);
         }
     }
 

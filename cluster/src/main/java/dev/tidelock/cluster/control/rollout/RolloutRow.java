@@ -104,6 +104,18 @@ final class RolloutRow {
         return stamp.get() != 0;
     }
 
+    /** Gives another name's stopped row a new version of its layout, unless that row has changed meanwhile. */
+    void writeStopped(Deployment other, Layout amended) {
+        if (!amended.equals(other.layout())) {
+            writer.update(edit -> {
+                Deployment present = edit.base().deployments().get(other.name());
+                if (present != null && present.isStopped() && present.layout().id() == amended.id()) {
+                    edit.put(present.withLayout(amended));
+                }
+            });
+        }
+    }
+
     /** As {@link #write}, for work that goes on afterwards. Returns the new stamp. */
     long amend(State next) {
         if (!write(in(next), null)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Puts;
@@ -21,6 +22,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Settings;
 import dev.tidelock.sim.servers.ClusterSimulation;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
  * {@code inspect} see what they see of a connector that was left alone, unless the operation named what goes.
  */
 class LastingStateTest {
+    private static final String FILTER = "value.n != 101";
     private static final Duration WAIT = Duration.ofMillis(100);
 
     /** Its puts belong to partition 0 of two and of three. */
@@ -89,7 +92,8 @@ class LastingStateTest {
         /** Its reader has taken all, and has not said done. */
         TAKEN_AHEAD(4, 4, 0),
         LITTLE(5, 2, 0),
-        ON_DISK(32, 2, 100_000);
+        /** On servers with small heaps. */
+        ON_DISK(16, 2, 150_000);
 
         final int puts;
         final int takes;
@@ -117,6 +121,8 @@ class LastingStateTest {
 
     @Test
     void nothingGoesUnlessItWasNamed() {
+        // It is compiled on real threads, which no run may wait for.
+        var _ = Expressions.compile(FILTER, List.of(Expressions.ITEM));
         Lists.cartesianProduct(List.of(Holder.values()), List.of(Fill.values())).parallelStream()
                 .forEach(pair -> cross((Holder) pair.getFirst(), (Fill) pair.getLast()));
     }
@@ -128,7 +134,10 @@ class LastingStateTest {
         long seed = LongStream.iterate(1, next -> next + 1)
                 .filter(next -> {
                     var mix = new World(next, false).mix;
-                    return mix.servers == 3 && !mix.faulty && !mix.beginsAtEarlierLevel && !mix.bulky;
+                    return mix.servers == 3
+                            && !mix.faulty
+                            && !mix.beginsAtEarlierLevel
+                            && mix.bulky == (fill == Fill.ON_DISK);
                 })
                 .findFirst()
                 .orElseThrow();
@@ -139,10 +148,15 @@ class LastingStateTest {
                 var alone = new Subject(stage, holder, shapes, fill, partitions);
                 List<String> expected = alone.probe();
                 alone.erase();
+                alone.checkReuse();
+                var subject = new Subject(stage, holder, shapes, fill, partitions);
                 for (Operation operation : Operation.values()) {
-                    var subject = new Subject(stage, holder, shapes, fill, partitions);
-                    subject.check(operation, expected);
-                    subject.erase();
+                    if (subject.check(operation, expected)) {
+                        subject.erase();
+                        subject = operation == Operation.PURGE
+                                ? subject
+                                : new Subject(stage, holder, shapes, fill, partitions);
+                    }
                 }
             }
             stage.cluster.machines().forEach(Machine::checkForBugs);
@@ -169,7 +183,7 @@ class LastingStateTest {
             assertThat(deploy(shapes.plain(), partitions)).isTrue();
             Open.Builder open = Open.newBuilder();
             if (holder == Holder.LOG) {
-                open.setSeek(Seek.newBuilder().setTo("oldest").setWhere("value.n != 101"));
+                open.setSeek(Seek.newBuilder().setTo("oldest").setWhere(FILTER));
             }
             var reader = new User("out", "reader", open);
             var writer = new User("in", WRITER, Open.newBuilder());
@@ -182,11 +196,12 @@ class LastingStateTest {
             stage.world.sleep(WAIT.toNanos());
         }
 
-        void check(Operation operation, List<String> expected) {
+        /** Returns whether it has been probed. After a refusal it is not: the next operation's probe shows that nothing has changed. */
+        boolean check(Operation operation, List<String> expected) {
             String context = "%s of a %s that is %s, with %d partitions".formatted(operation, holder, fill, partitions);
             if (operation == Operation.PURGE) {
                 checkPurge(context);
-                return;
+                return true;
             }
             boolean done = apply(operation);
             // A leased job is still in its buffer.
@@ -199,7 +214,21 @@ class LastingStateTest {
                     assertThat(done).as(context).isEqualTo(mayEnd && fill != Fill.TAKEN_AHEAD);
                 case RENAME_AND_RETURN, PURGE -> {}
             }
-            assertThat(probe()).as(context).isEqualTo(expected);
+            // A large one is costly to fill, so it goes through all operations in a row.
+            boolean probed = done && (fill != Fill.ON_DISK || operation == Operation.RESTORE);
+            if (probed) {
+                assertThat(probe()).as(context).isEqualTo(expected);
+            }
+            return probed;
+        }
+
+        /** A forgotten name comes back only when that is asked for, however it is divided, and has nothing left. */
+        void checkReuse() {
+            int other = partitions == 0 ? 2 : 0;
+            assertThat(deploy(shapes.plain(), other)).isFalse();
+            assertThat(deploy(shapes.plain(), other, true)).isTrue();
+            assertThat(new User("out", "reader", Open.newBuilder()).seq).isOne();
+            erase();
         }
 
         /** False if it was refused. */
@@ -297,7 +326,12 @@ class LastingStateTest {
         }
 
         private boolean deploy(Connector connector, int count) {
-            Deploy request = new Deploy(name, connector, List.of(), true, true)
+            return deploy(connector, count, false);
+        }
+
+        private boolean deploy(Connector connector, int count, boolean reuse) {
+            Deploy request = new Deploy(
+                            name, connector, List.of(), Settings.DEFAULT, true, true, List.of(), List.of(), reuse)
                     .withPartitions(count == 0 ? null : new Deploy.Partitions(count, null, true));
             Answer<Deploy.Reply> answer = stage.desk.ask("deploy", admin -> admin.deploy(request));
             assertThat(answer.isUnknown()).as(answer.toString()).isFalse();
