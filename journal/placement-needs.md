@@ -10,8 +10,8 @@ Three wrong answers of 0.6.0 had one root: [a cancel in a mesh](bugs/cancel-miss
 | Option | Verdict |
 |---|---|
 | All in its region, as for a `lossy` | Right, but a bag before pools and one far queue would pay a negotiation for each take. That queue's staleness holds back all requests alike, and so passes none. |
-| Have the search ask the far half before it passes an item | It keeps the split, but adds a round trip to the search, and another kind of "not known yet" to the engine. Not built. |
-| Those that not each of its steps needs, in a region that can tell items apart | Chosen. `Companions` finds the nodes that always flow with the rack's output. |
+| Have the search ask the far half before it passes an item | It keeps the split, but is not exact: a far take can be answered between the question and the step. Not built. |
+| Those that not each of its steps needs, in a region that can tell items apart | Chosen. `Companions` finds the nodes that always flow with the rack's output. A fifo that merges with another at such a node is not needed by each step, which a tester had to point out. |
 
 ## When needs and rules conflict
 
@@ -20,7 +20,8 @@ Two bags on different shards may have such a buffer between them. Or a bag at on
 | Option | Verdict |
 |---|---|
 | Refuse the deploy | A connector that already runs could then be neither changed nor restored, unless the planner had a second, lenient mode. |
-| Move the rack's regions, to the more durable shard | Chosen. A log's port and a `join` already yield so. It costs latency, or the rack's running on while its site is cut off, and never an item. |
+| Move only the rack whose buffer is in conflict | Built first. A model that tested it found that it put a durable fifo on the rack's single site, and left behind what must lie with the moved rack, so that the planner refused its own plan. |
+| Gather all that is tied together in one set, on its most durable shard | Chosen (`BufferPlaces`). It needs no loop and no refusal, so two refusals of 0.6.0 are gone. A log's port and a `join` already yield so. It costs latency, or the rack's running on while its site is cut off, and never an item. |
 
 ## Plans of earlier releases
 

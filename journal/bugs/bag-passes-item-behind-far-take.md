@@ -6,3 +6,5 @@ The buffer looked full until the decision arrived. Only `lossy` and priorities a
 
 A step that gives any but a rack's oldest item now waits while one of its region's buffers lacks a place or an item only in doubt. That costs the decision's way, or an outage of the deciding shard, even if the older item could not have used that buffer.
 `RackTest` and `bag_passes_item_behind_far_take` show it.
+
+A model that tested the fix found that it missed a full `join`, whose input looks ready. That counts now too (`bag_passes_item_at_full_join`).

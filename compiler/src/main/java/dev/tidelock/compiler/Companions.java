@@ -3,9 +3,7 @@ package dev.tidelock.compiler;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.graph.Traverser;
-import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
-import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import java.util.ArrayList;
@@ -17,17 +15,12 @@ import java.util.stream.Stream;
 public final class Companions {
     private final ListMultimap<Integer, Integer> brings = ArrayListMultimap.create();
 
-    public Companions(Connector connector) {
-        int[] writers = new int[connector.nodes().size()];
-        connector.channels().forEach(channel -> channel.outputs().forEach(node -> writers[node]++));
-        connector.ports().stream()
-                .filter(port -> port.operation() == Operation.PUT)
-                .forEach(port -> writers[port.node()]++);
-        for (Channel channel : connector.channels()) {
+    public Companions(Wiring wiring) {
+        for (Channel channel : wiring.connector.channels()) {
             List<Integer> ends = Wiring.ends(channel);
             for (int end = 0; end < ends.size(); end++) {
                 // A node gives to all its readers, but takes from any one writer.
-                if (end < channel.inputs().size() || writers[ends.get(end)] == 1) {
+                if (end < channel.inputs().size() || wiring.hasOneWriter(ends.get(end))) {
                     brings.putAll(ends.get(end), flowingWith(channel, end));
                 }
             }

@@ -2,6 +2,7 @@ package dev.tidelock.compiler;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ public final class Wiring {
     private final int[] readerCounts;
     private final int[] lastReaders;
     private final BitSet nodesWithPorts = new BitSet();
+    private final BitSet nodesWithPuts = new BitSet();
 
     public Wiring(Connector connector) {
         this.connector = connector;
@@ -43,6 +45,9 @@ public final class Wiring {
         }
         regionCount = count;
         connector.ports().forEach(port -> nodesWithPorts.set(port.node()));
+        connector.ports().stream()
+                .filter(port -> port.operation() == Operation.PUT)
+                .forEach(port -> nodesWithPuts.set(port.node()));
     }
 
     public static boolean isBuffer(Channel channel) {
@@ -94,6 +99,11 @@ public final class Wiring {
     /** Whether the node has no port and only hands items from one channel to one other. */
     public boolean isPlain(int node) {
         return writerCounts[node] == 1 && readerCounts[node] == 1 && !nodesWithPorts.get(node);
+    }
+
+    /** Whether only one channel or port writes the node. */
+    public boolean hasOneWriter(int node) {
+        return writerCounts[node] + (nodesWithPuts.get(node) ? 1 : 0) == 1;
     }
 
     /** The channel that reads a plain node. */

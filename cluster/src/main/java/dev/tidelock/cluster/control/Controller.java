@@ -467,7 +467,7 @@ public final class Controller implements Copy.CatalogDuty {
                 new Undeploys(writer, deployer, rollouts, partitions),
                 new Purges(writer, deployer, rollouts, partitions),
                 new LetterReleases(writer, deployer, rollouts, partitions),
-                new Departures(writer, view),
+                new Departures(writer, view, roster),
                 moves,
                 balancing,
                 new Restores(writer, roster, deployer, calls, leaders, claims),

@@ -1,5 +1,6 @@
 package dev.tidelock.compiler.place;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.search.Absences;
@@ -73,8 +74,7 @@ final class Assembler {
     }
 
     Plan assemble(String name, long deployment, boolean inheritsDeadLetters) {
-        KeyedPlaces keyedPlaces = new KeyedPlaces(wiring, chains, shards, nodeShards);
-        keyedPlaces.moveServedPorts();
+        BufferPlaces bufferPlaces = new BufferPlaces(wiring, chains, shards, nodeShards);
         wiring.connector.ports().forEach(this::addPort);
         AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
         for (Channel channel : wiring.connector.channels()) {
@@ -83,17 +83,22 @@ final class Assembler {
                 addAtom(channel, atomPlaces.shardOf(channel));
             }
         }
-        chains.all().forEach(this::addBuffer);
+        chains.all().forEach(chain -> addBuffer(chain, bufferPlaces));
 
         int[] turns = Racks.turns(wiring.connector);
         for (int index = 0; index < turns.length; index++) {
             Channel channel = wiring.channel(index);
             if (channel.primitive() instanceof Primitive.Keyed) {
-                addKeyed(channel, keyedPlaces.shardOf(channel), turns[index]);
+                addKeyed(channel, bufferPlaces.shardOf(channel), turns[index]);
             }
         }
-        new RackRegions(wiring)
-                .requireUncut(region -> requireNonNull(drafts.get(region)).size() > 1);
+        for (int node = 0; node < nodeShards.length; node++) {
+            checkState(
+                    !chains.needs().forbidsCut(node)
+                            || requireNonNull(drafts.get(wiring.region(node))).size() == 1,
+                    "the region of %s is cut",
+                    wiring.name(node));
+        }
         List<Plan.Place> places = IntStream.range(0, nodeShards.length)
                 .mapToObj(node -> new Plan.Place(wiring.region(node), nodeShards[node]))
                 .toList();
@@ -149,11 +154,11 @@ final class Assembler {
                 List.copyOf(cells)));
     }
 
-    private void addBuffer(Chains.Chain chain) {
+    private void addBuffer(Chains.Chain chain, BufferPlaces places) {
         int writerShard = nodeShards[chain.from()];
         int readerShard = nodeShards[chain.to()];
         if (!chains.maySplit(chain)) {
-            writerShard = nodeShards[chains.anchor(chain)];
+            writerShard = places.shardOf(chain);
             readerShard = writerShard;
         }
         String name = names.buffer(chain.from(), chain.to());

@@ -114,16 +114,11 @@ public final class Chains {
 
     /** A split buffer's halves lag behind each other, and a stale "full" or "empty" must never serve as a reason. */
     boolean maySplit(Chain chain) {
-        return !needs.get().needsExactCredit(chain.from()) && !needs.get().needsExactCredit(chain.to());
+        return needs().allowsSplit(chain.from(), chain.to());
     }
 
-    /** The node beside which a buffer lies that may not be split. It cuts the region at its other end, if that lies elsewhere. */
-    int anchor(Chain chain) {
-        boolean writerIsUncut = needs.get().forbidsCut(chain.from());
-        if (writerIsUncut != needs.get().forbidsCut(chain.to())) {
-            return writerIsUncut ? chain.from() : chain.to();
-        }
-        return needs.get().needsExactCredit(chain.from()) ? chain.from() : chain.to();
+    RegionNeeds needs() {
+        return needs.get();
     }
 
     private static boolean keepsPins(Wiring wiring, Link link, int[] pins) {

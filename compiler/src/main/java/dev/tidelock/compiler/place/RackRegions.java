@@ -10,9 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 
 /** The regions that placement may not cut: that of a bag's output, and those of all the ends of a pool. Their searches read a whole table. */
 final class RackRegions {
@@ -55,43 +52,6 @@ final class RackRegions {
         }
     }
 
-    /**
-     * Puts the racks' regions on one shard wherever a buffer between them may be neither split nor cut off, and returns them in such
-     * groups. The rules yield, and the more durable shard wins.
-     */
-    DisjointSets gather(Chains chains, Shards shards, int[] nodeShards) {
-        DisjointSets groups = groups();
-        Set<Integer> regions = racks.stream()
-                .flatMap(rack -> nodes(rack).stream())
-                .map(wiring::region)
-                .collect(Collectors.toSet());
-        for (Chains.Chain chain : chains.all()) {
-            int writer = wiring.region(chain.from());
-            int reader = wiring.region(chain.to());
-            if (regions.contains(writer) && regions.contains(reader) && !chains.maySplit(chain)) {
-                groups.join(writer, reader);
-                if (nodeShards[chain.from()] != nodeShards[chain.to()]) {
-                    move(
-                            groups,
-                            chain.to(),
-                            shards.safer(nodeShards[chain.to()], nodeShards[chain.from()]),
-                            nodeShards);
-                }
-            }
-        }
-        return groups;
-    }
-
-    /** Moves all the regions in that node's group. */
-    void move(DisjointSets groups, int member, int shard, int[] nodeShards) {
-        int group = groups.find(wiring.region(member));
-        for (int node = 0; node < nodeShards.length; node++) {
-            if (groups.find(wiring.region(node)) == group) {
-                nodeShards[node] = shard;
-            }
-        }
-    }
-
     /** The regions of each rack, joined. */
     private DisjointSets groups() {
         DisjointSets groups = new DisjointSets(wiring.regionCount);
@@ -99,18 +59,6 @@ final class RackRegions {
                 .forEach(node -> groups.join(
                         wiring.region(node), wiring.region(rack.outputs().getFirst()))));
         return groups;
-    }
-
-    /** A buffer that cannot be split lies on one shard, and so may cut the region at its other end. */
-    void requireUncut(IntPredicate isCut) {
-        for (Channel rack : racks) {
-            for (int node : nodes(rack)) {
-                if (isCut.test(wiring.region(node))) {
-                    throw refusal(
-                            rack, "its rules put a buffer of that region, which cannot be split, on another shard");
-                }
-            }
-        }
     }
 
     private static List<Integer> nodes(Channel rack) {

@@ -37,7 +37,7 @@ final class RegionNeeds {
                 .filter(node -> discerningRegions.get(wiring.region(node)))
                 .toList();
         if (!choosing.isEmpty()) {
-            Companions companions = new Companions(wiring.connector);
+            Companions companions = new Companions(wiring);
             choosing.forEach(node -> inEveryChoice.merge(wiring.region(node), companions.of(node), (all, more) -> {
                 all.and(more);
                 return all;
@@ -57,8 +57,16 @@ final class RegionNeeds {
                 .toList();
     }
 
-    /** Whether a stale "full" or "empty" of a buffer at that node could lose an item, or pass over a priority or an older item. */
-    boolean needsExactCredit(int node) {
+    /** Whether no stale "full" or "empty" of a fifo between those nodes could lose an item, or pass over a priority or an older item. */
+    boolean allowsSplit(int from, int to) {
+        // A node that merges flows without some of its writers.
+        return !needsExactRoom(from)
+                && !needsExactRoom(to)
+                && (wiring.hasOneWriter(to) || !inEveryChoice.containsKey(wiring.region(to)));
+    }
+
+    /** Of a buffer that the node fills. */
+    boolean needsExactRoom(int node) {
         BitSet harmless = inEveryChoice.get(wiring.region(node));
         return exactRegions.get(wiring.region(node)) || (harmless != null && !harmless.get(node));
     }

@@ -42,8 +42,7 @@ public final class UnsafePlaces {
                 // Dead letters flow in no step of the connector's own.
                 continue;
             }
-            if (buffer.writerShard() != buffer.readerShard()
-                    && (needs.needsExactCredit(from) || needs.needsExactCredit(to))) {
+            if (buffer.writerShard() != buffer.readerShard() && !needs.allowsSplit(from, to)) {
                 found.add(buffer.name() + " is split, but a step may rest on its being full or empty");
             }
             if (buffer.keyed() != null

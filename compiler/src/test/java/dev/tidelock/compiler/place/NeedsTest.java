@@ -12,7 +12,9 @@ import dev.tidelock.model.Part;
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +99,57 @@ class NeedsTest {
 
         assertThat(isSplit(plan, "f->far")).isFalse();
         assertThat(flaws(connector, plan)).isEmpty();
+    }
+
+    @Test
+    void aFifoThatMergesWithAnotherIsInNoStepOfItsOwnAccord() {
+        Connector connector = Plans.compile("""
+                t(request, far, near, out) {
+                  bag<9>(request, x) fifo<9>(far, y) fifo<9>(near, y) binop<"a">(x, y, out)
+                }""");
+
+        assertThat(isSplit(Plans.plan(connector, at("far", "b"), at("*", "a")), "far->y"))
+                .isFalse();
+    }
+
+    @Test
+    void aFifoThatIsKeptWholeStaysAsDurableAsItsReader() {
+        List<ShardSlot> slots = new ArrayList<>(Plans.cluster(9));
+        slots.add(new ShardSlot(AT_ONE_SITE, "c", "m2", true, 0));
+        List<PlacementRule> rules = List.of(at("far", "a"), new PlacementRule("*", "c", "site", false));
+
+        Plan plan = Planner.plan("t", 1, Plans.compile(SORTED), rules, slots);
+
+        assertThat(Plans.buffers(plan))
+                .filteredOn(buffer -> buffer.name().equals("f->far"))
+                .singleElement()
+                .matches(buffer -> buffer.readerShard() != AT_ONE_SITE);
+    }
+
+    /** Whatever rules keep each rack's regions whole, the plan is made, and is one that nobody would place anew. */
+    @Test
+    void allThatIsTiedToARackMovesWithIt() {
+        Connector connector = Plans.compile("""
+                t(request, truck, out, near, slot, yard, cancel, gone) {
+                  cancellablebag<"value", 9>(request, x, cancel, gone) cancellablebag<"value", 9>(slot, yard, cancel, gone)
+                  filter<"value > 0">(x, f) fifo<9>(f, ask) pool<"value", "true", 9>(truck, never, ask, got) fifo<9>(got, out)
+                  filter<"value < 0">(x, n) delay<"1s", 9>(n, near)
+                }""");
+        List<ShardSlot> slots = new ArrayList<>(Plans.cluster(9));
+        slots.add(new ShardSlot(AT_ONE_SITE, "c", "m2", true, 0));
+        Random random = new Random(1);
+        for (int round = 0; round < 500; round++) {
+            List<PlacementRule> rules = Stream.of(
+                            "request", "x", "ask", "out", "near", "slot", "yard", "cancel", "gone")
+                    .map(node -> random.nextBoolean()
+                            ? new PlacementRule(node, "c", "site", false)
+                            : at(node, random.nextBoolean() ? "a" : "b"))
+                    .toList();
+
+            assertThat(flaws(connector, Planner.plan("t", 1, connector, rules, slots)))
+                    .as("%s", rules)
+                    .isEmpty();
+        }
     }
 
     private static boolean isSplit(Plan plan, String name) {

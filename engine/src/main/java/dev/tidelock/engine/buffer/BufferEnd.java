@@ -335,7 +335,8 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isLackInDoubt() {
-        return !hasSupply() && !definition.isRack() && isAffectedFromAfar();
+        boolean lacks = !hasSupply() || (coupling != null && isJoinInput() && coupling.isScarce());
+        return lacks && !definition.isRack() && isAffectedFromAfar();
     }
 
     /** See {@link FarUses}. */

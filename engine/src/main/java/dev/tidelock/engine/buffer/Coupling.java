@@ -25,6 +25,9 @@ public interface Coupling {
     /** Whether an input must take no new work, since a queue behind it has met a limit of storage. */
     boolean isAtLimit();
 
+    /** Whether it has so few places that its room depends on the item. */
+    boolean isScarce();
+
     /** Whether an item that it does not accept may be accepted as soon as the steps under way are over. */
     boolean isCrowded();
 

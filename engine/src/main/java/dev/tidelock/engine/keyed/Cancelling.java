@@ -220,6 +220,11 @@ final class Cancelling implements Kind {
     }
 
     @Override
+    public boolean isScarce() {
+        return kind.isScarce();
+    }
+
+    @Override
     public boolean isCrowded() {
         return order.isPending() || kind.isCrowded();
     }

@@ -386,6 +386,11 @@ final class Join implements Cancellable {
     }
 
     @Override
+    public boolean isScarce() {
+        return freePlaces() < inlets.size();
+    }
+
+    @Override
     public boolean isCrowded() {
         return !arrivals.isEmpty() || undecided() > 0;
     }

@@ -477,6 +477,11 @@ public final class KeyedBuffer extends Region {
         }
 
         @Override
+        public boolean isScarce() {
+            return kind.isScarce();
+        }
+
+        @Override
         public boolean isCrowded() {
             return !settled || kind.isCrowded();
         }

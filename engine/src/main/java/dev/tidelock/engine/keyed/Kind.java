@@ -120,6 +120,11 @@ interface Kind {
         return false;
     }
 
+    /** Only a join's room depends on the item. */
+    default boolean isScarce() {
+        return false;
+    }
+
     default boolean isCrowded() {
         return false;
     }

@@ -54,7 +54,7 @@ final class Finder {
     /** A search aside has found no step, nothing has changed since, and the planner has yet to hear of that. */
     private boolean foundNone;
 
-    /** The racks on which an outdated step relied. The next search aside holds them still, or changes could outdate every one. */
+    /** The racks, after news has outdated a step that relied on what they lack. The next search aside holds them still, or changes could outdate every one. */
     private List<LiveEnd> restless = List.of();
 
     Finder(Region region, View view, UndecidedTakes undecided) {
@@ -92,15 +92,16 @@ final class Finder {
             unchecked = false;
             unpark();
             place.leave();
-            if (requireNonNull(snapshot).stillAllows(step)
-                    && !view.sleepers.isOvertaken(step, snapshot, allowance.renew(view.size()))) {
+            boolean allowed = requireNonNull(snapshot).stillAllows(step);
+            if (allowed && !view.sleepers.isOvertaken(step, snapshot, allowance.renew(view.size()))) {
                 return true;
             }
             region.context.count(Counter.OUTDATED_SEARCHES);
-            restless = IntStream.range(0, step.reasons())
-                    .mapToObj(reason -> view.end(step.reason(reason)))
-                    .filter(end -> end.rackLane() != null)
-                    .toList();
+            restless = allowed || step.reasons() > 0
+                    ? view.bufferEnds.stream()
+                            .filter(end -> end.rackLane() != null)
+                            .toList()
+                    : List.of();
         }
         snapshot = null;
         if (foundNone) {

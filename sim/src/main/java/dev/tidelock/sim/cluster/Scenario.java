@@ -345,9 +345,7 @@ record Scenario(Connector connector, Plan plan) {
             try {
                 return plan(connector, deployment, shards, count);
             } catch (PlanException e) {
-                if (shards.isEmpty()
-                        || !String.valueOf(e.getMessage())
-                                .matches("placement may not cut.*|bags .* must share a shard.*")) {
+                if (shards.isEmpty() || !String.valueOf(e.getMessage()).startsWith("placement may not cut")) {
                     throw e;
                 }
                 shards.remove(Iterables.get(shards.keySet(), random.nextInt(shards.size())));

@@ -24,8 +24,10 @@ public final class Departures {
 
     private final CatalogWriter writer;
     private final CatalogView view;
+    private final LiveServers liveServers;
 
-    public Departures(CatalogWriter writer, CatalogView view) {
+    public Departures(CatalogWriter writer, CatalogView view, LiveServers liveServers) {
+        this.liveServers = liveServers;
         this.writer = writer;
         this.view = view;
     }
@@ -108,13 +110,13 @@ public final class Departures {
         }
     }
 
-    private static void begin(Edit edit, String server) {
+    private void begin(Edit edit, String server) {
         Enrolment enrolment = edit.base().requireServer(server);
         if (leaving(enrolment)) {
             return;
         }
         held(edit.base(), server).forEach(shard -> requireMajority(edit.base(), shard));
-        CopyPlacer placer = new CopyPlacer(edit.base(), LiveServers.EVERYONE);
+        CopyPlacer placer = new CopyPlacer(edit.base(), liveServers.disksOnly());
         Set<String> others = edit.base().members().stream()
                 .filter(Departures::leaving)
                 .map(other -> other.server().id())
@@ -126,7 +128,8 @@ public final class Departures {
             if (!placer.canReplace(shard, all) && (own || placer.canReplace(shard, others))) {
                 throw refuse("no other machine" + (shard.siteDurable() ? " at site " + shard.site() : "") + " can take "
                         + (own ? "server " + server + "'s" : "a draining server's") + " copy of "
-                        + Shard.label(shard.id()) + "; add a server first");
+                        + Shard.label(shard.id()) + (liveServers.chunkBytes(shard) > 0 ? ", with room on its disk" : "")
+                        + "; add a server first");
             }
         }
         edit.put(enrolment.in(Enrolment.State.DRAINING));
