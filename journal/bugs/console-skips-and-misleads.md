@@ -17,3 +17,5 @@ Values keep their spaces, and a join's places are called groups. On a phone the 
 **Test.** `server/console/test/support.test.js`, in a browser.
 
 **Cost.** A page of large items takes several calls, once.
+
+**Area:** operations
