@@ -56,6 +56,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A run passed the end of its chunk](run-passes-its-chunk.md) | fixed | all_or_nothing |
 | [An undeploy answered 404 to a request that had fired](undeploy-hides-fired-step.md) | fixed | all_or_nothing |
 | [A failure never reached the end of a long chain of `Async` stages](async-chain-never-fails.md) | fixed | clients |
+| [A job fails in its workers' fifo, since an audit's copy is read](audit-fails-job-of-late-workers.md) | fixed | clients |
 | [Bad result fails other jobs](bad-result-fails-other-jobs.md) | fixed | clients |
 | [Busy handlers lost their leases](busy-handlers-lose-leases.md) | fixed | clients |
 | [A call got another call's reply](call-gets-another-reply.md) | fixed | clients |
@@ -95,6 +96,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [An idle reader's dead ways added up](idle-reader-counts-dead-ways.md) | fixed | clients |
 | [An opening that was given up ended the session of its retry](interrupted-open-ends-retry.md) | fixed | clients |
 | [An untimed Java call fails if its partition was down when the caller opened](java-call-fails-at-down-partition.md) | fixed | clients |
+| [A filtered job circles for ever before a router](job-circles-before-router.md) | fixed | clients |
 | [A job circles for ever](job-circles-for-ever.md) | fixed | clients |
 | [A job fails that no worker saw](job-fails-that-no-worker-saw.md) | fixed | clients |
 | [A handler that joined a batch of its session's futures made their handlers run at once](joined-batch-overlaps.md) | fixed | clients |
@@ -108,6 +110,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A long key ended a Java worker](long-key-ends-java-worker.md) | fixed | clients |
 | [`minimalCompletionStage` ended a Java session's search for waits](minimal-stage-ends-search.md) | fixed | clients |
 | [A result at the wrong partition completes, and is ignored](misrouted-result-is-ignored.md) | fixed | clients |
+| [A change that adds a buffer behind `work` fails the job that waited](new-buffer-fails-waiting-job.md) | fixed | clients |
 | [A new take got an earlier session's refusal](new-take-gets-old-refusal.md) | fixed | clients |
 | [A numbered command hangs at the limit](numbered-command-hangs-at-limit.md) | fixed | clients |
 | [An open writer keeps its old route after a change](open-writer-keeps-old-route.md) | fixed | clients |
@@ -118,6 +121,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [`close` in a signal handler hung the blocking Python client](python-close-in-signal-hangs.md) | fixed | clients |
 | [A Python program hung after its event loop had ended](python-hangs-after-its-loop.md) | fixed | clients |
 | [A Python program with a reader needed 10 s to get a relay](python-reader-delays-relay.md) | fixed | clients |
+| [A Python process with thousands of waiting takes stalls](python-stalls-with-many-waiting-takes.md) | fixed | clients |
 | [A Python worker dies with the main thread](python-worker-dies-with-main-thread.md) | fixed | clients |
 | [A Python worker holds a job for good](python-worker-holds-job-for-good.md) | fixed | clients |
 | [After a `recover` that lost steps, an open reader waits for ever](reader-hangs-after-recover.md) | fixed | clients |
@@ -129,6 +133,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A writer that opened with 65,536 kept outcomes hung](restarted-writer-never-says-done.md) | fixed | clients |
 | [A retry that waited in a mailbox or a log was given again in each lease](retry-doubles-in-mailbox.md) | fixed | clients |
 | [A retry stalled behind an unread copy, or counted while it waited](retry-is-lost-on-its-way.md) | fixed | clients |
+| [Behind a router, an attempt loses its lease in a fifo](routed-attempt-counts-in-buffer.md) | fixed | clients |
 | [Readers of one name at different partitions end each other](sessions-of-other-partitions-end-each-other.md) | fixed | clients |
 | [A silent worker uses up tries](silent-worker-uses-up-tries.md) | fixed | clients |
 | [A slow reader misses the items that it had taken ahead](slow-reader-misses-items-taken-ahead.md) | fixed | clients |
@@ -242,6 +247,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A `take` without a name wrote lines again after an outage](unnamed-take-repeats-lines.md) | fixed | exactly_once |
 | [A put at an output ends the name's reader](wrong-direction-ends-reader.md) | fixed | exactly_once |
 | [Five odd edits stranded or reordered held items](arbitrary-edits.md) | fixed | faithful |
+| [A cancelled attempt in a fifo frees its key, if its copy was read](audited-cancel-frees-key-early.md) | fixed | faithful |
 | [A bad item costs its good neighbour](bad-item-costs-good-neighbour.md) | fixed | faithful |
 | [A bad item stayed in a cell, and good ones became dead letters](bad-item-in-cell-evicts-good-ones.md) | fixed | faithful |
 | [A bad item stayed in a cell for good](bad-item-wedges-cell.md) | fixed | faithful |
@@ -255,6 +261,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A cell's past was remembered for too long, or not at all](cells-remember-too-much-and-too-little.md) | fixed | faithful |
 | [A change doubled a window's credits](change-doubles-window-credits.md) | fixed | faithful |
 | [A change forgot which leases were cancelled](change-forgets-cancelled-lease.md) | fixed | faithful |
+| [A change or a new division freed the key of a cancelled attempt](change-frees-key-of-cancelled-attempt.md) | fixed | faithful |
 | [A changed ring kept its old number of tokens](change-keeps-old-token-count.md) | fixed | faithful |
 | [A changed ring of cells kept its old number of tokens](change-keeps-tokens-in-cells.md) | fixed | faithful |
 | [A change elsewhere reset a ring of tokens](change-resets-untouched-ring.md) | fixed | faithful |
@@ -315,6 +322,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A rule that only read a cell's next content overwrote it](read-cell-is-overwritten.md) | fixed | faithful |
 | [A refused change let a letter be converted twice](refusal-forgets-letters-past.md) | fixed | faithful |
 | [A `remove` missed its resource's partition](remove-misses-its-partition.md) | fixed | faithful |
+| [A cancelled attempt's renewals do not hold its key](renewed-cancelled-job-overlaps.md) | fixed | faithful |
 | [Later items passed held ones after a change](repartition-reorders-key.md) | fixed | faithful |
 | [A repeated approval released a container's next visit](repeated-approval-releases-next-visit.md) | fixed | faithful |
 | [A replay dropped items that its subscriber had never handled](replay-drops-unhandled-items.md) | fixed | faithful |
@@ -382,6 +390,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A key of 1,000 digits broke an engine](long-key-breaks-engine.md) | fixed | isolation |
 | [Long JSON keys stayed on the heap](long-keys-fill-heap.md) | fixed | isolation |
 | [A long search held up another connector through the shelf](long-search-keeps-shelf.md) | fixed | isolation |
+| [A mailbox's names killed servers with smaller heaps](many-names-crash-smaller-heap.md) | fixed | isolation |
 | [A move broke the engine of a fragment that filters](move-breaks-filtering-engine.md) | fixed | isolation |
 | [A move broke the target's shard without end](move-breaks-target-shard.md) | fixed | isolation |
 | [Moves at once overfilled a shard](moves-at-once-overfill-shard.md) | fixed | isolation |
@@ -402,6 +411,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [One put to 720 transformers killed the servers](stored-item-fans-kill-servers.md) | fixed | isolation |
 | [One item was stored once for each subscriber](subscribers-copies-fill-disk.md) | fixed | isolation |
 | [Sum behind cut stops shard](sum-behind-cut-stops-shard.md) | fixed | isolation |
+| [Busy neighbours cut a history into tiny blocks, and its puts stopped](tiny-history-blocks-stop-puts.md) | fixed | isolation |
 | [Millions of tiny items did not fit a smaller heap](tiny-items-crash-smaller-heap.md) | fixed | isolation |
 | [The type check of a short expression killed a server](type-check-kills-server.md) | fixed | isolation |
 | [Kept takes of undeployed connectors stopped a neighbour](undeployed-takes-stop-neighbour.md) | fixed | isolation |
@@ -461,11 +471,14 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The balancer left a crowded local server alone](balancer-overrates-local-servers.md) | fixed | operations |
 | [`BalancingTest` failed when the catalog changed its leader](balancing-test-loses-moves.md) | fixed | operations |
 | [A change undid `move --to` while that server was down](change-forgets-moved-connector.md) | fixed | operations |
+| [After a change, a history had an item's take before its put](change-puts-take-before-put.md) | fixed | operations |
 | [A change was refused for dead letters that it could have kept](change-refused-for-dead-letters.md) | fixed | operations |
+| [`status --check` passes while an item blocks a buffer](check-passes-while-item-blocks.md) | fixed | operations |
 | [`check` proved a connector free of deadlock in which nothing could fire](check-says-none-of-dead-connector.md) | fixed | operations |
 | [`collect` failed for a writer that had put before a division](collect-fails-after-division.md) | fixed | operations |
 | [The console called a join's groups items](console-calls-groups-items.md) | fixed | operations |
 | [The console showed false things](console-shows-false-things.md) | fixed | operations |
+| [The console skipped a log's items, and showed lost minutes as no traffic](console-skips-and-misleads.md) | fixed | operations |
 | [The console's total included dead letters](console-total-has-dead-letters.md) | fixed | operations |
 | [A server that was restarted with another `--site` left that site unusable](corrected-site-is-unusable.md) | fixed | operations |
 | [A drained server that was cut off said that it was ready](cut-off-server-says-ready.md) | fixed | operations |
@@ -474,11 +487,13 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [After a restore, `describe` gives another connector's definition](describe-shows-other-connector-after-restore.md) | fixed | operations |
 | [`drain` never ended while another machine was away](drain-never-ends.md) | fixed | operations |
 | [A restore drill consumed production's items](drill-reaches-production.md) | fixed | operations |
+| [One step on a fast clock froze `at`](fast-clock-freezes-at.md) | fixed | operations |
 | [Figures that misled](figures-that-misled.md) | fixed | operations |
 | [`undeploy --force` was refused while a step stayed in doubt](force-refused-in-doubt.md) | fixed | operations |
 | [`undeploy --force` said that it had dropped nothing](force-says-nothing-dropped.md) | fixed | operations |
 | [A forced undeploy did not count the items on their way](forced-undeploy-miscounts.md) | fixed | operations |
 | [`undeploy --force` repeated an old count](forced-undeploy-repeats-old-count.md) | fixed | operations |
+| [A full rate limit raises a critical alert](full-rate-limit-raises-alert.md) | fixed | operations |
 | [A shard that waited for a backlog counted as available](gathering-shard-counts-as-available.md) | fixed | operations |
 | [`why` and `inspect` called a halted part's shard unreachable](halt-passes-for-outage.md) | fixed | operations |
 | [A held gRPC admin call looked new](held-admin-call-looks-new.md) | fixed | operations |
@@ -494,6 +509,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The figures and alerts of keyed buffers misled](keyed-figures-mislead.md) | fixed | operations |
 | [A step that was too large waited, and `why` gave a wrong reason](large-step-waits-unexplained.md) | fixed | operations |
 | [One `undeploy --force` acted twice](late-undeploy-drops-items.md) | fixed | operations |
+| [A log behind a cut dated an item after its put was answered](log-dates-item-after-its-answer.md) | fixed | operations |
 | [Deploying again did not bring a lost definition back](lost-definition-stays-lost.md) | fixed | operations |
 | [An edit of a pool's `fits` was refused in a loop](new-fits-is-refused-in-a-loop.md) | fixed | operations |
 | [Commands told the operator what was not so](operator-is-told-untruths.md) | fixed | operations |
@@ -501,6 +517,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [`recover` brought back a step whose id another had got](recover-revives-step-id.md) | fixed | operations |
 | [Four ways in which a cluster stayed stuck around a `recover`](recovered-cluster-is-stuck.md) | fixed | operations |
 | [A recovered shard still counted as unavailable](recovered-gatherer-stays-unavailable.md) | fixed | operations |
+| [A redeploy gave all partitions the settings of the first](redeploy-copies-first-partitions-settings.md) | fixed | operations |
 | [A redeploy without the flags ended the history and the limit on bytes](redeploy-drops-settings.md) | fixed | operations |
 | [A division that was refused for a full disk left partitions undeployed](refused-division-stops-partitions.md) | fixed | operations |
 | [A repeated `recover` named and mended nothing](repeated-recover-names-nothing.md) | fixed | operations |
@@ -508,6 +525,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A restore forgot forgotten names](restore-forgets-forgotten-names.md) | fixed | operations |
 | [A restored shard left its neighbours stuck, while `status` was healthy](restored-half-stalls-buffer.md) | fixed | operations |
 | [`dead retry` denied what it had done](retried-letters-are-denied.md) | fixed | operations |
+| [`deploy --partitions --reuse` met a bug](reuse-of-partitions-meets-bug.md) | fixed | operations |
 | [A space in `--history-key` hid steps](spaced-history-key-finds-nothing.md) | fixed | operations |
 | [Step ids came again](step-ids-repeat.md) | fixed | operations |
 | [A lost cluster's server stopped the cluster that had its backup](stranger-stops-restored-catalog.md) | fixed | operations |
@@ -517,6 +535,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [`trace` did not count the steps of a deployment that it never polled](trace-misses-brief-deployment.md) | fixed | operations |
 | [`trace` shows takes that nobody got, and omits some that happened](trace-shows-take-that-never-was.md) | fixed | operations |
 | [A turned port had every change refused](turned-port-blocks-changes.md) | fixed | operations |
+| [A copy of released takes blocked `undeploy --forget`](twin-keeps-takes-that-were-done.md) | fixed | operations |
 | [A twin refused a backup](twin-refuses-backup.md) | fixed | operations |
 | [Two drains counted on one spare machine](two-drains-share-a-spare.md) | fixed | operations |
 | [A connector that had lost a part could not be undeployed](undeploy-refused-after-recover.md) | fixed | operations |
@@ -528,6 +547,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [`verify` objected after a stamped item had been set aside](verify-objects-to-a-stamp-set-aside.md) | fixed | operations |
 | [The history checker outlasted its budget](verify-outlasts-its-budget.md) | fixed | operations |
 | [`verify --drained` passed a history that lost 90 of 100 items](verify-passes-lost-items.md) | fixed | operations |
+| [Lists at `cancelled` refuse a change that keeps the buffer](waiting-lists-refuse-change.md) | fixed | operations |
 | [`why` said that a high input could flow while a full `join` blocked it](why-blames-blocked-priority.md) | fixed | operations |
 | [`why` blamed an undecided step that did not exist](why-blames-undecided-step.md) | fixed | operations |
 | [A `jobs` or `join` that was full of bad items had good puts refused](bad-items-fill-keyed-buffer.md) | fixed | progress |
@@ -619,9 +639,11 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A cut never stepped after `recover`](recovered-cut-never-steps.md) | fixed | progress |
 | [A request was refused just after another shard had acknowledged its partner](refused-after-far-step.md) | fixed | progress |
 | [A crash just after the partner's return left a shard waiting for the third copy](rejoined-pair-has-no-promise.md) | fixed | progress |
+| [In `examples/release`, no cancel works once the bag is out of memory](release-cancel-waits-behind-bag.md) | fixed | progress |
 | [A writer at another site starved behind younger local ones](remote-writer-starves.md) | fixed | progress |
 | [Renewals from another shard starved `work`](renewals-starve-work.md) | fixed | progress |
 | [A replacement whose spare was away turns back to the dead server for good](replacement-turns-back-to-dead-server.md) | fixed | progress |
+| [A request behind 250,000 stuck ones was never booked](request-behind-many-is-never-booked.md) | fixed | progress |
 | [A failover shuts a split buffer that has places](restart-shuts-split-buffer.md) | fixed | progress |
 | [A restarted copy stopped a cut-off site's queue for 4 s](restarted-copy-waits-for-catalog.md) | fixed | progress |
 | [A server that was away while the founders were replaced never came back](returning-server-never-rejoins.md) | fixed | progress |
@@ -630,6 +652,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The search gave up on an enabled step](search-gives-up-on-enabled-step.md) | fixed | progress |
 | [Requests with short timeouts are shut out across a cut](short-timeouts-across-a-cut.md) | fixed | progress |
 | [A slow item could have its leader demoted](slow-item-demotes-leader.md) | fixed | progress |
+| [Stuck requests stalled a bag after a failover](stuck-requests-stall-failover.md) | fixed | progress |
 | [Takes that began together passed an older writer](takes-at-once-pass-older-writer.md) | fixed | progress |
 | [One timed put among pipelined ones deadlocked its writer](timed-put-deadlocks-writers.md) | fixed | progress |
 | [A put that needed two partners starved](two-partner-put-starves.md) | fixed | progress |
@@ -686,6 +709,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A repeat gets 404 if an earlier release undeployed its connector](old-undeploy-hides-outcome.md) | fixed | upgrades |
 | [A backup from an upgrade that was taken back replaced what 0.2.0 did since](second-upgrade-revives-first.md) | fixed | upgrades |
 | [`status` gave upgraded servers their old version](status-shows-old-release.md) | fixed | upgrades |
+| [Takes from before a division by 0.6.0 were hidden, and then replaced](takes-stranded-by-old-division-are-hidden.md) | fixed | upgrades |
 | [A timed request hung beside a root of 0.4.0](timeout-hangs-beside-old-root.md) | fixed | upgrades |
 | [A library of 0.2.0 got an error at a port that had changed direction](turned-port-fails-old-library.md) | fixed | upgrades |
 | [A fork from before there were marks served its old items](unmarked-fork-stops-shard.md) | fixed | upgrades |
