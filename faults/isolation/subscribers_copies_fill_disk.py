@@ -82,8 +82,8 @@ def case() -> Verdict:
         neighbour = c.take("q/out", "reader", 1, timeoutMs=10_000)
         returns = until(lambda: min(free()) > args.disk // 2, 60 if neighbour.ok else 5)
         figure = (
-            f"{len(finished)} of {count} subscribers finished; at least {least} MiB were free, and {free()} in the end; "
-            f"the neighbour's take got {neighbour}"
+            f"{len(finished)} of {count} subscribers finished; at least {least} MiB were free, "
+            f"and {free()} in the end; the neighbour's take got {neighbour}"
         )
         if not neighbour.ok:
             say(c.cli("status").text[:1200], *c.servers[0].log.read_text().splitlines()[-6:], sep="\n")

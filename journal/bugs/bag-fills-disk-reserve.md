@@ -14,7 +14,7 @@
 | A snapshot that may not fit is measured first, and left out if it does not. | It would stop the log, and with it the takes that make the next one smaller. That is how a folder that 0.6.0 has filled comes back. |
 | While space is short, a copy with a large snapshot measures its state now and then, and saves it if it has shrunk. | A purge or a drain logs too little for a snapshot, so the room would not return. |
 | Once no allowance is left, a part may add 4 MiB and its shard 24. Then only what is there moves on. | An empty buffer always took an item, so 400 of them filled the disk. |
-| A move or a change is refused unless the disks have room for twice what it carries in the heap. | That goes through the log, and then into a snapshot. |
+| A move or a change is refused unless the disks have room for twice what it carries in the heap. | That goes through the log, and then into a snapshot. A model that tested the first fix showed it too (`change_of_full_bag_fills_disk`). |
 
 **Tests.** `FullDiskTest`, `ShortOfSpaceTest`, and `each_kind_fills_disk`, which also starts on a folder that 0.6.0 has filled.
 

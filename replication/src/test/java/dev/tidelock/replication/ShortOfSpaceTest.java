@@ -1,11 +1,11 @@
 package dev.tidelock.replication;
 
-import java.io.File;
-import com.google.common.io.Files;
-import com.google.common.collect.Streams;
 import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,27 +1,25 @@
 package dev.tidelock.engine.part;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import dev.tidelock.engine.store.PartStore;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Pool;
 import dev.tidelock.engine.Space;
-import dev.tidelock.engine.store.KeyedStore;
+import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's share of its server's pool of queues, as its leader spends it. Each {@link Kind} has a {@link Pool}, so that full

@@ -732,9 +732,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             budget.weighReserve(alive().stream().map(part -> part.live));
         }
         forEach(
-                concernsAll
-                        ? alive()
-                        : aliveOf(new TreeSet<>(Sets.union(budget.quotas.concerned(), others.keySet()))),
+                concernsAll ? alive() : aliveOf(new TreeSet<>(Sets.union(budget.quotas.concerned(), others.keySet()))),
                 part -> part.live.backlog.limit(others.get(part.live.deployment())));
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.tidelock.engine.ChunkSink;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Builds a store from a backup's {@linkplain Snapshots snapshot}, which comes in pieces of any size. Every copy of a shard

@@ -1,17 +1,17 @@
 package dev.tidelock.engine.store;
 
-import java.util.Iterator;
-import java.util.AbstractCollection;
-import java.io.IOException;
-import dev.tidelock.engine.SpillSpace;
-import com.google.common.collect.Iterators;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.AbstractCollection;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -143,8 +143,14 @@ public final class EndStore {
         return shelved == null ? 0 : shelved.heapBytes();
     }
 
-    /** Those that could go to shelves. */
-    List<Ledger> lightLedgers() {
+    /** The objects of those that could go to shelves, as {@link Shelving#weighObjects} counts them. */
+    long ledgerObjectBytes() {
+        return shelved == null && ledgers.size() < LedgerShelves.FEWEST
+                ? 0
+                : Shelving.weighObjects((long) LedgerShelves.BUDGETED_BYTES * ledgers.size(), shelved != null);
+    }
+
+    private List<Ledger> lightLedgers() {
         return shelved == null && ledgers.size() < LedgerShelves.FEWEST
                 ? List.of()
                 : ledgers.values().stream().filter(LedgerShelves::isLight).toList();

@@ -156,11 +156,11 @@ public final class KeyQueues {
         return shelved != null;
     }
 
-    /** What those that lie on no shelf take of the heap, without their items. */
-    long unshelvedBytes() {
-        return byId.values().stream().mapToLong(KeyQueues::weight).sum()
-                + (long) EXTENT_BYTES * byEnd.size()
-                + withLoose.stream().mapToLong(KeyQueue::looseCount).sum() * ENTRY_BYTES;
+    /** The objects of those that lie on no shelf, as {@link Shelving#weighObjects} counts them. */
+    long objectBytes() {
+        return shelved == null
+                ? Shelving.weighObjects(indexBytes, false)
+                : Shelving.weighObjects((long) QUEUE_BYTES * byId.size() + (long) EXTENT_BYTES * byEnd.size(), true);
     }
 
     /** An effect on a queue brings that one back. */

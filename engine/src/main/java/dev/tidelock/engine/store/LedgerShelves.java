@@ -17,6 +17,9 @@ final class LedgerShelves {
     /** A ledger's objects, with its first page. */
     static final int LEDGER_BYTES = 700;
 
+    /** What a leader's budget counts for a client. */
+    static final int BUDGETED_BYTES = 1024;
+
     /** A heavier one may share its values with others, and has shelves of its own. */
     private static final int LIGHT_BYTES = 4 << 10;
 

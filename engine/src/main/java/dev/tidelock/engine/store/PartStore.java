@@ -224,7 +224,8 @@ public final class PartStore {
 
     /** See {@link KeyedStore#excessBytes}. */
     public long excessBytes() {
-        return excessOfClients() + keyed.stream().mapToLong(KeyedStore::excessBytes).sum();
+        return excessOfClients()
+                + keyed.stream().mapToLong(KeyedStore::excessBytes).sum();
     }
 
     /** The same for the clients that lie on shelves. A leader's lane takes about twice as much as the ledger itself. */

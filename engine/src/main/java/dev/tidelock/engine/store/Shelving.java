@@ -43,7 +43,9 @@ final class Shelving {
             return;
         }
         long limitBytes = space.limitBytes();
-        long mostBytes = Weight.of(store);
+        long objectBytes =
+                store.parts().stream().mapToLong(Shelving::objectBytes).sum();
+        long mostBytes = Weight.of(store) + objectBytes;
         roomBytes = Math.max(limitBytes / 4, limitBytes - mostBytes);
         if (mostBytes <= limitBytes) {
             return;
@@ -53,13 +55,28 @@ final class Shelving {
         Census census = new Census();
         ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(census));
         ends.forEach(end -> end.ledgersInHeap().forEach(census::add));
-        ends.forEach(end -> census.heapBytes += (long) LedgerShelves.LEDGER_BYTES * end.lightLedgers().size());
+        census.heapBytes += objectBytes;
         List<KeyedStore> tables =
                 store.parts().stream().flatMap(part -> part.keyed().stream()).toList();
         tables.forEach(census::add);
         if (census.heapBytes > limitBytes) {
             shelve(ends, tables, census::stays, numbered);
         }
+    }
+
+    /**
+     * Unlike values, the objects of clients and queues are made again for a leader and for each snapshot. So they may fill only the part of the
+     * limit that a leader's budget gives them, and far less where some have not fitted already.
+     */
+    static long weighObjects(long bytes, boolean hasShelves) {
+        return hasShelves ? 6 * bytes : bytes / 5 * 7;
+    }
+
+    private static long objectBytes(PartStore part) {
+        return part.ends().stream().mapToLong(EndStore::ledgerObjectBytes).sum()
+                + part.keyed().stream()
+                        .mapToLong(table -> table.queues().objectBytes())
+                        .sum();
     }
 
     private void shelve(List<EndStore> ends, List<KeyedStore> tables, Predicate<Value> stays, ValueRing... numbered) {
@@ -129,7 +146,7 @@ final class Shelving {
         void add(KeyedStore table) {
             table.rows().inHeap().forEach(this::add);
             table.queues().forEachLoose(this);
-            heapBytes += table.queues().unshelvedBytes() + (table.log == null ? 0 : table.log.unshelvedBytes());
+            heapBytes += table.log == null ? 0 : table.log.unshelvedBytes();
         }
 
         private void add(TableRow row) {

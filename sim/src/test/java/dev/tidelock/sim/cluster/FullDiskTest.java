@@ -1,8 +1,8 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.engine.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import java.io.IOException;

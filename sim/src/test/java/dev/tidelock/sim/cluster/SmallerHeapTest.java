@@ -1,6 +1,5 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.model.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.Seek;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -134,7 +134,9 @@ class SmallerHeapTest {
     void clientsSleepOnShelvesAndKeepTheirOutcomesThroughAnUndeploy() throws IOException {
         SteppedDisk disk = new SteppedDisk("(in, out) { fifo<9000>(in, out) }", "");
         int clients = 1500;
-        disk.cluster.open("in").putAll(IntStream.range(0, 2 * clients).mapToObj(Service::item).toList());
+        disk.cluster
+                .open("in")
+                .putAll(IntStream.range(0, 2 * clients).mapToObj(Service::item).toList());
         takeOnce(disk, clients, 1);
         restart(disk, SpillSpace.NONE, PartMemory.WITHOUT_EXCESS);
         List<Stock> roomy = stocks(disk);

@@ -248,10 +248,10 @@ public final class Moves {
                             .mapToLong(Stock::diskBytes)
                             .sum();
             Map<Integer, Long> heapBytes = Map.of(to, spaces.getFirst().usedBytes());
-            shortages = DiskRoom.shortages(writer.committed(), calls, ImmutableTable.of(to, from, diskBytes), heapBytes);
+            shortages =
+                    DiskRoom.shortages(writer.committed(), calls, ImmutableTable.of(to, from, diskBytes), heapBytes);
             if (shortages.isEmpty()) {
-                shortages = rollouts.room.reserve(
-                        deployment.name(), id, heapBytes);
+                shortages = rollouts.room.reserve(deployment.name(), id, heapBytes);
             }
         } catch (ClusterException e) {
             throw Waiting.stopping() || e.kind() == ClusterException.Kind.REFUSED

@@ -20,7 +20,12 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
         calls.all(layout.shards(), shard -> room.space(shard, layout.id()));
     }
 
-    static void requireDisks(String name, Catalog catalog, Calls calls, Table<Integer, Integer, Long> bytes, Map<Integer, Long> heapBytes) {
+    static void requireDisks(
+            String name,
+            Catalog catalog,
+            Calls calls,
+            Table<Integer, Integer, Long> bytes,
+            Map<Integer, Long> heapBytes) {
         List<String> fullDisks = DiskRoom.shortages(catalog, calls, bytes, heapBytes);
         if (!fullDisks.isEmpty()) {
             throw Refusals.of(
@@ -67,8 +72,12 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
     public static void requireHandover(String name, Space source, Predicate<String> buffers) {
         if (!source.canHandOver(buffers)) {
             throw Refusals.of(
-                    name + " has more open groups, jobs, names, filters or clients than its servers' heaps can carry over",
-                    source.shelved().keySet().stream().filter(buffers.or(Space.CLIENTS::equals)).sorted().toList(),
+                    name
+                            + " has more open groups, jobs, names, filters or clients than its servers' heaps can carry over",
+                    source.shelved().keySet().stream()
+                            .filter(buffers.or(Space.CLIENTS::equals))
+                            .sorted()
+                            .toList(),
                     "restart the servers with larger heaps, or purge those buffers; filters and clients go only with `undeploy --force`");
         }
     }
