@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.engine.KeptTakes;
+import dev.tidelock.engine.Tenant;
 
 /** This server's copy of a shard, as far as serving clients goes. Any thread may call it. */
 public interface LocalCopy {
@@ -22,7 +23,7 @@ public interface LocalCopy {
      *
      * @param position nothing is read before the log is applied so far, since the name may have been another's then
      */
-    record Reader(String connector, String port, String client, long firstSeq, long position) {}
+    record Reader(String connector, String port, String client, Tenant tenant, long firstSeq, long position) {}
 
     /** Called by one thread at a time, mostly the one that applies records. */
     interface Sink extends KeptTakes.Sink {

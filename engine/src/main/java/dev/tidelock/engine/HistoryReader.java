@@ -89,6 +89,9 @@ public interface HistoryReader {
 
     boolean isEmpty();
 
+    /** Whether the part has been undeployed. */
+    boolean hasEnded();
+
     /** No step has a later {@link Place#time}. It is 0 if the part has had none under this leader. */
     long newestTime();
 

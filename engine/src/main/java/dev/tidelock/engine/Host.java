@@ -42,6 +42,11 @@ public interface Host {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
     }
 
+    /** Whether most of the cluster's clocks agree with {@link #epochMillis}. */
+    default boolean isTimeConfirmed() {
+        return true;
+    }
+
     default Door door() {
         return Door.OPEN;
     }

@@ -10,6 +10,8 @@ public interface KeptTakes {
     /** False once the client has been erased, or its part removed. */
     boolean exists();
 
+    boolean isFor(Tenant reader);
+
     /**
      * Passes on the completed takes from {@code seq}, in order, while the sink has room. Refusals, and takes that the
      * client has said it is done with, are passed over. Returns the seq to go on from.

@@ -24,7 +24,8 @@ public record Opening(
         long follows,
         long owner,
         @Nullable Seek seek,
-        boolean renumber) {
+        boolean renumber,
+        Tenant tenant) {
 
     public static final long ANY_GENERATION = 0;
 
@@ -51,6 +52,21 @@ public record Opening(
         public boolean isStream() {
             return this == STREAM || this == REPEATING_STREAM || this == EPHEMERAL_STREAM;
         }
+    }
+
+    public Opening by(Tenant opener) {
+        return new Opening(kind, resume, generation, follows, owner, seek, renumber, opener);
+    }
+
+    public Opening(
+            Kind kind,
+            boolean resume,
+            long generation,
+            long follows,
+            long owner,
+            @Nullable Seek seek,
+            boolean renumber) {
+        this(kind, resume, generation, follows, owner, seek, renumber, Tenant.NONE);
     }
 
     public Opening(Kind kind, boolean resume, long generation, long follows, long owner, @Nullable Seek seek) {

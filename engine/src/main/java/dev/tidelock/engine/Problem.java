@@ -19,6 +19,8 @@ public enum Problem {
     /** The client resumed on another connection. */
     SUPERSEDED,
     FORGOTTEN,
+    /** The throwaway name is another {@link Tenant}'s. */
+    FORBIDDEN,
     /** The part is {@linkplain ShardState#lead halted}. The same request may be sent again later. */
     HALTED
 }

@@ -111,6 +111,17 @@ class SeeksTest {
     }
 
     @Test
+    void aThrowawayNameHoldsNothingAfterASeekEither() throws InterruptedException {
+        deploy("passing", "0ms");
+        call("take", "passing", "peek", "'seq': 1, 'timeoutMs': 0, 'throwaway': true");
+        seek("passing", "peek", "'newest'");
+        put("passing", 1, "1");
+
+        assertThat(log("passing").at("/slowest/0/throwaway").asBoolean()).isTrue();
+        awaitOldest("passing", 1);
+    }
+
+    @Test
     void aTimeThatIsYetToComeMeansTheNewest() {
         deploy("future", "1h");
         seek("future", "billing", "'2999-01-01T00:00:00Z'");

@@ -3,6 +3,7 @@ package dev.tidelock.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Settings;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,49 @@ class TenantsTest {
 
         assertThat(why.body()).contains("client msc-early at shared/in");
         assertThat(why.json().path("causes").findValuesAsText("kind")).contains("hidden");
+    }
+
+    @Test
+    void aThrowawayNameIsOnlyForTheServiceThatUsedIt() {
+        secured.cluster.deploy("box", "import reo.fifo; box(in, out) { fifo<4>(in, out) }");
+        Function<String, Http> firm =
+                name -> as(new Grants(List.of(name + "-*", "tmp-*"), NONE, List.of("box/out"), NONE));
+        String take = "{'port': 'box/out', 'client': 'tmp-1', 'seq': 1}";
+        String peek = "{'port': 'box/out', 'client': 'tmp-1', 'peek': true}";
+        operator.post("put", "{'port': 'box/in', 'client': 'c', 'seq': 1, 'value': 'secret'}");
+        assertThat(firm.apply("a").post("take", take).body()).contains("secret");
+
+        assertThat(firm.apply("b").post("resume", peek).status()).isEqualTo(403);
+        assertThat(firm.apply("b").post("take", take).status()).isEqualTo(403);
+        assertThat(operator.post("resume", peek).body()).contains("secret");
+        assertThat(firm.apply("a").post("resume", peek).body()).contains("secret");
+
+        secured.cluster.admin().undeploy(new Undeploy("box", true));
+        assertThat(firm.apply("b").post("take", take).body()).doesNotContain("secret");
+        assertThat(firm.apply("a").post("take", take).body()).contains("secret");
+    }
+
+    @Test
+    void aServiceSeesItsStepsAtAPortThatIsGone() {
+        Settings recorded = Settings.DEFAULT.withHistory(new Recording(3_600_000, null));
+        Consumer<String> deploy = port -> secured.cluster
+                .admin()
+                .deploy(new Deploy(
+                        "gate",
+                        Treo.compileText(
+                                "gate",
+                                "import reo.fifo; gate(%s, out) { fifo<9>(%<s, out) }".formatted(port),
+                                Map.of()),
+                        List.of(),
+                        recorded,
+                        false,
+                        true));
+        Http writer = as(new Grants(List.of("w"), List.of("gate/*"), NONE, NONE));
+        deploy.accept("old");
+        writer.post("put", "{'port': 'gate/old', 'client': 'w', 'seq': 1, 'value': 1}");
+        deploy.accept("other");
+
+        assertThat(writer.post("history", "{'connector': 'gate'}").body()).contains("gate/old");
     }
 
     @Test

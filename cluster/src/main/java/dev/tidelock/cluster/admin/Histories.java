@@ -129,7 +129,8 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
     History.Page page(History request, History.@Nullable Scope scope, LongConsumer hold) {
         HistoryRequest wanted = HistoryRequest.of(request, catalog.get().level() >= Levels.FOURTH);
         return persist(request.connector(), () -> {
-            List<Source> sources = sources(request.connector()).stream()
+            List<Source> known = sources(request.connector());
+            List<Source> sources = known.stream()
                     .filter(source -> scope == null || seesAnything(scope, source))
                     .toList();
             if (sources.isEmpty()) {
@@ -143,6 +144,12 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
                             .anyMatch(found -> found.newestTime() > 0 && !keyFields.equals(keyFieldsOf(found)));
             Gathering all = keysDiffer ? new Gathering(this, sources, wanted, scope, keyFields) : first;
             if (!leftNothing(request.connector(), those(sources, all.answers, found -> !found.present()))) {
+                return Optional.empty();
+            }
+            List<Source> ended = those(sources, all.answers, Found::hasEnded);
+            // A stale view may lack the parts of a later deploy.
+            if (!ended.stream().allMatch(source -> source.row.isStopped())
+                    && !parts(sources(confirmed.get(), request.connector())).equals(parts(known))) {
                 return Optional.empty();
             }
             requireHistory(request, all.answers);
@@ -264,7 +271,11 @@ record Histories(Supplier<Catalog> catalog, Supplier<Catalog> confirmed, Calls c
                 .filter(port -> source.layout.hasPort(port, operation)
                         && scope.allows().test(operation, source.row.name() + "/" + port))
                 .collect(Collectors.toSet());
-        return new HistoryQueries.Visible(ports.apply(Operation.PUT), ports.apply(Operation.TAKE), scope.clients());
+        return new HistoryQueries.Visible(
+                ports.apply(Operation.PUT),
+                ports.apply(Operation.TAKE),
+                scope.clients(),
+                new HistoryQueries.Patterns(source.row.name(), scope.puts(), scope.takes()));
     }
 
     /** An empty answer would say that nothing has happened. */

@@ -43,8 +43,10 @@ public record History(
      *
      * @param allows is given a port as {@code CONNECTOR/PORT}
      * @param clients patterns
+     * @param puts the patterns behind {@code allows}, for ports that a connector no longer has
      */
-    public record Scope(BiPredicate<Operation, String> allows, List<String> clients) {}
+    public record Scope(
+            BiPredicate<Operation, String> allows, List<String> clients, List<String> puts, List<String> takes) {}
 
     /** {@code next} is null on the last page. One before that may be empty. */
     public record Page(List<Step> steps, @Nullable String next) {}

@@ -21,6 +21,10 @@ public final class AgreedTime {
     private record Majority(long leastOrigin, long mostOrigin) {}
 
     private volatile @Nullable Majority majority;
+    private volatile List<Long> origins = List.of();
+
+    /** So many other clocks make a majority with this one. */
+    private volatile int othersNeeded = Integer.MAX_VALUE;
 
     public static AgreedTime ofServer() {
         return OF_SERVER.get();
@@ -28,6 +32,20 @@ public final class AgreedTime {
 
     public long epochMillis() {
         return correct(Time.epochMillis(), steadyMillis());
+    }
+
+    /** Whether most clocks agree with {@link #epochMillis}. If not, a later time may as well be the right one. */
+    public boolean isConfirmed() {
+        return confirms(Time.epochMillis(), steadyMillis());
+    }
+
+    boolean confirms(long ownMillis, long steadyMillis) {
+        long origin = correct(ownMillis, steadyMillis) - steadyMillis;
+        boolean ownAgrees = origin == ownMillis - steadyMillis;
+        long agreeing = origins.stream()
+                .filter(other -> Math.abs(other - origin) <= TOLERANCE_MILLIS)
+                .count();
+        return agreeing - (ownAgrees ? 0 : 1) >= othersNeeded;
     }
 
     /** It goes on evenly, whatever is done to the time of day. */
@@ -48,11 +66,13 @@ public final class AgreedTime {
     }
 
     /**
-     * @param origins what each other clock that has answered showed when {@link #steadyMillis} was 0
+     * @param readings what each other clock that has answered showed when {@link #steadyMillis} was 0
      * @param clocks how many have a vote, with this server's if it has one
      */
-    void compareWith(Collection<Long> origins, int clocks) {
-        List<Long> sorted = origins.stream().sorted().toList();
+    void compareWith(Collection<Long> readings, int clocks) {
+        List<Long> sorted = readings.stream().sorted().toList();
+        origins = sorted;
+        othersNeeded = clocks == 0 ? Integer.MAX_VALUE : clocks / 2;
         int most = clocks / 2 + 1;
         majority = sorted.size() < most ? null : new Majority(sorted.get(sorted.size() - most), sorted.get(most - 1));
     }

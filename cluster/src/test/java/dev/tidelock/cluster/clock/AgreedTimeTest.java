@@ -28,4 +28,26 @@ class AgreedTimeTest {
 
         assertThat(time.correct(own + STEADY_MILLIS, STEADY_MILLIS)).isEqualTo(expected + STEADY_MILLIS);
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,  50000, '',          true",
+        "3,  50000, '',          false",
+        "3,  50000, 900000,      false",
+        "3,  50000, 50020,       true",
+        "3, 900000, 50000 50020, true",
+        "3,  50000, 1000 900000, false"
+    })
+    void onlyMostOfTheClocksConfirmATime(int clocks, long own, String others, boolean expected) {
+        AgreedTime time = new AgreedTime();
+        time.compareWith(
+                Splitter.on(' ')
+                        .omitEmptyStrings()
+                        .splitToStream(others)
+                        .map(Long::valueOf)
+                        .toList(),
+                clocks);
+
+        assertThat(time.confirms(own + STEADY_MILLIS, STEADY_MILLIS)).isEqualTo(expected);
+    }
 }

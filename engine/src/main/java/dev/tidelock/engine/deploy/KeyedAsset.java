@@ -94,7 +94,7 @@ record KeyedAsset(PartStore part, KeyedStore keyed) implements Asset {
     private List<Effect> emptiedLog(int face, LogStore log) {
         List<Effect> effects = new ArrayList<>(List.of(keyed.describeEmptyInlet(face)));
         keyed.describeTable(face, effects::add);
-        effects.add(new Effect.LogTimes(face, log.newestMillis(), log.newestMillis()));
+        effects.add(new Effect.LogTimes(face, Math.max(log.droppedMillis(), log.newestMillis()), log.newestMillis()));
         log.cursors().stream()
                 .filter(Effect.Subscribe::holds)
                 .forEach(cursor -> effects.add(new Effect.Advance(face, cursor.client(), inlet().end())));

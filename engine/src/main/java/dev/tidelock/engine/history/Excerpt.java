@@ -14,9 +14,10 @@ public record Excerpt(
         List<HistoryBlock> blocks,
         List<Value> tail,
         long newestTime,
-        @Nullable Recording settings) implements HistoryReader {
+        @Nullable Recording settings,
+        boolean hasEnded) implements HistoryReader {
     /** Of a part that has nothing to do with a history. */
-    public static final HistoryReader NONE = new Excerpt(List.of(), List.of(), 0, null);
+    public static final HistoryReader NONE = new Excerpt(List.of(), List.of(), 0, null, false);
 
     @Override
     public boolean isEmpty() {

@@ -12,6 +12,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HistoryBlock;
 import dev.tidelock.engine.store.HistoryStore;
 import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Value;
@@ -111,7 +112,8 @@ public final class StepHistory {
                 List.copyOf(store.blocks()),
                 List.copyOf(store.tail()),
                 nextTime,
-                part.store.part().settings().history());
+                part.store.part().settings().history(),
+                part.store.stage() == Stage.DISCARDED);
     }
 
     /** See {@link dev.tidelock.engine.Admin#trimHistory}. */

@@ -144,7 +144,7 @@ final class Log implements Kind {
         long nextMark = marks.queue.items.start();
         Marks.Mark mark;
         for (; (mark = marks.at(nextMark)) != null && isDue(mark) && mark.limit() <= held; nextMark++) {
-            droppedMillis = Math.max(droppedMillis, latestTrueMillis(mark.limit() - 1, mark.epochMillis()));
+            droppedMillis = Math.max(droppedMillis, mark.epochMillis());
             next = Math.max(next, mark.limit());
         }
         awaitsDisk = mark == null && nextMark < marks.queue.items.end();
@@ -153,7 +153,7 @@ final class Log implements Kind {
             Value last = reader.at(held - 1, lookAgain);
             awaitsDisk = last == null;
             if (last != null) {
-                droppedMillis = Math.max(droppedMillis, latestTrueMillis(held - 1, LogItems.epochMillis(last)));
+                droppedMillis = Math.max(droppedMillis, LogItems.epochMillis(last));
                 next = held;
             }
         }
@@ -166,12 +166,6 @@ final class Log implements Kind {
             return marks.dueNanos(mark);
         }
         return marks.queue.items.size() > 0 ? marks.lastDueNanos() : NEVER;
-    }
-
-    /** An item with a date that is yet to come was here before the times went back. */
-    private long latestTrueMillis(long offset, long epochMillis) {
-        Map.Entry<Long, Long> restart = store.restartAfter(offset);
-        return restart != null && table.part.timeOfDay.isFarAhead(epochMillis) ? restart.getValue() : epochMillis;
     }
 
     private boolean isDue(Marks.Mark mark) {

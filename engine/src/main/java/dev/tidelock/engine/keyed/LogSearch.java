@@ -59,9 +59,18 @@ final class LogSearch implements Cursors.Search {
     }
 
     private Cursors.@Nullable Finding findTime(Runnable again) {
-        if (items.start() > 0 && seek.number() <= store.droppedMillis()) {
-            return gone("some items since " + TimesOfDay.format(seek.number()) + " are");
+        boolean mayBeGone = items.start() > 0 && seek.number() <= store.droppedMillis();
+        if (!mayBeGone || isMisdated(store.droppedMillis())) {
+            Cursors.Found found = findFirst(again);
+            // If the dropped items' dates say nothing, only a kept one from before the time shows that none is missed.
+            if (found == null || !mayBeGone || found.offset() > items.start()) {
+                return found;
+            }
         }
+        return gone("some items since " + TimesOfDay.format(seek.number()) + " are");
+    }
+
+    private Cursors.@Nullable Found findFirst(Runnable again) {
         while (true) {
             low = Math.max(low, items.start());
             from = Math.max(from, items.start());
@@ -101,7 +110,12 @@ final class LogSearch implements Cursors.Search {
 
     /** Whether the item that was found has a date that is yet to come, and in truth came before the time that is sought. */
     private boolean isMisdatedAndEarlier(long restartMillis) {
-        return timeOfDay.isFarAhead(highMillis) && restartMillis < seek.number();
+        return isMisdated(highMillis) && restartMillis < seek.number();
+    }
+
+    /** A subscriber that asks for a time which is yet to come may know better than this clock. */
+    private boolean isMisdated(long epochMillis) {
+        return timeOfDay.isFarAhead(epochMillis) && !timeOfDay.isFarAhead(seek.number());
     }
 
     private Cursors.Finding gone(String what) {

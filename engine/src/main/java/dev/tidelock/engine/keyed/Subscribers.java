@@ -335,7 +335,9 @@ final class Subscribers implements Dispenser, Cursors {
 
     @Override
     public void set(String client, long offset, String where) {
-        subscribe(new Effect.Subscribe(face, client, offset, true, 0, where)).wake();
+        Subscriber known = byName.get(client);
+        subscribe(new Effect.Subscribe(face, client, offset, known == null || known.cursor.holds(), 0, where))
+                .wake();
         noteCursors.run();
     }
 

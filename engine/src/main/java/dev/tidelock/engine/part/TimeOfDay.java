@@ -48,7 +48,7 @@ public final class TimeOfDay {
         return epochMillis;
     }
 
-    /** Whether only a wrong clock can have given that time, if this leader's is right. */
+    /** Whether only a wrong clock can have given that time, if most of the cluster's clocks are right. */
     public boolean isFarAhead(long millis) {
         var _ = peek();
         return isFar(millis);
@@ -95,6 +95,8 @@ public final class TimeOfDay {
     }
 
     private boolean isFar(long millis) {
-        return millis > clockMillis + FAR_MILLIS && part.context.host.level() >= GOING_BACK_LEVEL;
+        return millis > clockMillis + FAR_MILLIS
+                && part.context.host.level() >= GOING_BACK_LEVEL
+                && part.context.host.isTimeConfirmed();
     }
 }

@@ -5,6 +5,7 @@ import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.Operation;
@@ -59,6 +60,8 @@ public final class ClosedSession implements Session {
         early = null;
         if (found == null || found.supersedes(opening) || opening.seek() != null) {
             tellClosed();
+        } else if (found.tenancy() != null && !found.tenancy().admits(opening.tenant(), opening.owner())) {
+            tell(listener -> listener.failed(Problem.FORBIDDEN, Effect.Tenancy.REFUSAL));
         } else {
             remains = found;
             tell(listener -> listener.joined(found.generation()));

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.StoredGenerations;
@@ -31,6 +32,7 @@ final class Generations {
     private static final int ASSURED_TOMBSTONES = 64;
 
     private static final int NUMBER_BITS = 49;
+    private static final int TENANCY_LEVEL = 4;
 
     private final PortEnd port;
     private final Context context;
@@ -61,6 +63,26 @@ final class Generations {
             return false;
         }
         return true;
+    }
+
+    boolean admitsTenant(ClientLane lane, Opening opening) {
+        Effect.Tenancy tenancy = opening.tenant().isConfined() ? stored.tenancy(lane.id) : null;
+        return tenancy == null || tenancy.admits(opening.tenant(), opening.owner());
+    }
+
+    /** The opening has been admitted. One that only looks claims nothing, and an admin only a name that is new. */
+    void noteTenant(ClientLane lane, Opening opening) {
+        Tenant tenant = opening.tenant();
+        boolean looks = opening.kind() == Opening.Kind.CALL && !opening.resume();
+        if (tenant.id() == 0 || looks || context.host.level() < TENANCY_LEVEL) {
+            return;
+        }
+        Effect.Tenancy known = stored.tenancy(lane.id);
+        if (known == null
+                ? tenant.isConfined() || lane.position() == 1
+                : tenant.isConfined() && known.tenant() != tenant.id()) {
+            lane.part.write(new Effect.Tenancy(port.store.index(), lane.id, tenant.id(), opening.owner()));
+        }
     }
 
     private boolean wasReplaced(String client, long generation) {
@@ -148,7 +170,11 @@ final class Generations {
     ClientLane renumber(ClientLane old, long generation) {
         begin(old, generation, 1);
         long done = Hashing.farmHashFingerprint64().hashLong(generation).asLong() >>> (Long.SIZE - NUMBER_BITS);
+        Effect.Tenancy known = stored.tenancy(old.id);
         ClientLane lane = port.replace(old, done);
+        if (known != null) {
+            lane.part.write(new Effect.Tenancy(port.store.index(), lane.id, known.tenant(), known.session()));
+        }
         set(lane, generation, 1);
         return lane;
     }

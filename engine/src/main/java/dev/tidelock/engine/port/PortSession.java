@@ -129,6 +129,10 @@ public final class PortSession implements Session {
         }
         long current = port.generations.atOpening(client);
         ClientLane existing = port.existingLane(client);
+        if (existing != null && !port.generations.admitsTenant(existing, opening)) {
+            fail(Problem.FORBIDDEN, Effect.Tenancy.REFUSAL);
+            return;
+        }
         if (existing != null && opening.kind() == Opening.Kind.OPERATION && !Generations.continues(opening, current)) {
             stale = new StaleRequest(this, existing);
             return;
@@ -141,6 +145,7 @@ public final class PortSession implements Session {
             fail(Problem.TOO_MANY, requireNonNull(port.whyClosedToNewClients()));
             return;
         }
+        port.generations.noteTenant(opened, opening);
         if (opening.renumber() && port.definition.stamps() && opening.generation() != current) {
             renumber(opened, opening);
         } else if (opening.seek() == null) {

@@ -19,21 +19,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a part keeps of one client at a port that no longer runs. */
-record Remains(Operation operation, long generation, Ledger ledger) {
+record Remains(Operation operation, long generation, Ledger ledger, Effect.@Nullable Tenancy tenancy) {
     private static @Nullable Remains find(PartStore part, String port, Operation operation, String client) {
         End.Kind kind = kindOf(operation);
         for (EndStore stored : part.ends()) {
             End end = stored.end();
             for (Ledger ledger : end.kind() == kind && end.name().equals(port) ? stored.ledgers() : List.<Ledger>of()) {
                 if (ledger.client().equals(client)) {
-                    return new Remains(operation, stored.generations().of(ledger.lane()), stored.ledger(ledger.lane()));
+                    return new Remains(operation, stored.generations().of(ledger.lane()), stored.ledger(ledger.lane()), stored.generations().tenancy(ledger.lane()));
                 }
             }
         }
         for (Effect.Orphan orphan : part.orphans()) {
             if (orphan.kind() == kind && orphan.name().equals(port)) {
                 for (OrphanedClient kept : OrphanedClient.in(orphan, client::equals)) {
-                    return new Remains(operation, kept.generation(), kept.ledger);
+                    return new Remains(operation, kept.generation(), kept.ledger, kept.tenancy());
                 }
             }
         }
@@ -64,7 +64,8 @@ record Remains(Operation operation, long generation, Ledger ledger) {
                 .map(known -> new Remains(
                         operation,
                         known.generation(),
-                        new Ledger(new Effect.AddClient(known.end(), 0, client, known.done()))))
+                        new Ledger(new Effect.AddClient(known.end(), 0, client, known.done())),
+                        null))
                 .orElse(null));
         read(
                 context,

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.shard;
 
 import dev.tidelock.engine.KeptTakes;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
@@ -39,6 +40,12 @@ record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger, lo
                 && store.part(deployment).equals(part)
                 && port.holds(ledger)
                 && port.generations().of(ledger.lane()) == generation;
+    }
+
+    @Override
+    public boolean isFor(Tenant reader) {
+        Effect.Tenancy tenancy = port.generations().tenancy(ledger.lane());
+        return tenancy == null || tenancy.admits(reader, 0);
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -97,6 +98,19 @@ public sealed interface Effect {
 
     /** The client has asked to be erased once it is gone. */
     record Ephemeral(int end, int lane) implements Effect {}
+
+    /**
+     * The throwaway name is that {@link Tenant}'s. It needs level 4.
+     *
+     * @param session the {@linkplain dev.tidelock.engine.Opening#owner owner} that opened it, which may go on with any token; or 0
+     */
+    record Tenancy(int end, int lane, long tenant, long session) implements Effect {
+        public static final String REFUSAL = "the throwaway name is in use with another service's token";
+
+        public boolean admits(Tenant opener, long openersSession) {
+            return !opener.isConfined() || opener.id() == tenant || (session != 0 && session == openersSession);
+        }
+    }
 
     /** The client settled operations here before its connector got another count of partitions, or another key. */
     record EarlierNumbers(int end, int lane) implements Effect {}

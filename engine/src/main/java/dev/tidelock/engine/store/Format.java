@@ -128,6 +128,7 @@ public final class Format {
     static final int SEAL_DATED_STEPS = 237;
     static final int ADD_DATED_BLOCK = 238;
     static final int JOIN_BLOCKS = 239;
+    static final int TENANCY = 240;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

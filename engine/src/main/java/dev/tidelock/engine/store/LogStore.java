@@ -120,7 +120,6 @@ public final class LogStore {
             case Effect.LogGoesBack back -> {
                 restarts.headMap(Math.min(items.start(), back.offset()), true).clear();
                 restarts.put(back.offset(), back.epochMillis());
-                droppedMillis = Math.min(droppedMillis, back.epochMillis());
                 newestMillis = back.epochMillis();
             }
             case Effect.LogTimes times -> {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What an {@link Effect.Orphan} keeps of one client. */
 public final class OrphanedClient {
@@ -13,6 +14,7 @@ public final class OrphanedClient {
 
     private long generation = Opening.FIRST_GENERATION;
     private long pins;
+    private Effect.@Nullable Tenancy tenancy;
 
     private OrphanedClient(Effect.AddClient add) {
         ledger = new Ledger(add);
@@ -29,10 +31,15 @@ public final class OrphanedClient {
                 case Effect.TakeSealed take -> at(byLane, take.lane()).ifPresent(client -> client.ledger.settle(take));
                 case Effect.AppendOutcomes run -> at(byLane, run.lane()).ifPresent(client -> client.ledger.settle(run));
                 case Effect.Generation known -> at(byLane, known.lane()).ifPresent(client -> client.enter(known));
+                case Effect.Tenancy known -> at(byLane, known.lane()).ifPresent(client -> client.tenancy = known);
                 default -> {}
             }
         });
         return byLane.values();
+    }
+
+    public Effect.@Nullable Tenancy tenancy() {
+        return tenancy;
     }
 
     public long generation() {

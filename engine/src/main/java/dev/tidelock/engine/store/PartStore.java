@@ -396,6 +396,7 @@ public final class PartStore {
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
             case Effect.EarlierNumbers name ->
                 ends.get(name.end()).generations().add(name);
+            case Effect.Tenancy name -> ends.get(name.end()).generations().add(name);
             case Effect.Ephemeral name -> ends.get(name.end()).generations().add(name);
             case Effect.Expiry expiry -> ends.get(expiry.end()).generations().add(expiry);
             case Effect.KeepExpiries keep -> ends.get(keep.end()).generations().keepExpiries(keep.count());

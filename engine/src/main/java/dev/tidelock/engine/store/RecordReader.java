@@ -215,6 +215,7 @@ public final class RecordReader {
             case Format.PINNED_GENERATION -> new Effect.Generation(end(), small(), number(), 1);
             case Format.SHARED_GENERATION -> new Effect.Generation(end(), small(), number(), number());
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
+            case Format.TENANCY -> new Effect.Tenancy(end(), small(), number(), number());
             case Format.EPHEMERAL -> new Effect.Ephemeral(end(), small());
             case Format.EXPIRY -> OldExpiries.read(end(), number(), number());
             case Format.KEEP_EXPIRIES -> new Effect.KeepExpiries(end(), (int) number(), Spelling.OWN_TAG);

@@ -312,6 +312,7 @@ public final class RecordWriter {
                 }
             }
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
+            case Effect.Tenancy name -> numbers(Format.TENANCY, name.end(), name.lane(), name.tenant(), name.session());
             case Effect.Ephemeral name -> numbers(Format.EPHEMERAL, name.end(), name.lane());
             case Effect.Expiry expiry -> numbers(Format.EXPIRY, expiry.end(), expiry.key(), expiry.nextSeq());
             case Effect.KeepExpiries keep

@@ -27,6 +27,7 @@ public final class StoredGenerations {
     private final Map<Integer, Effect.Ephemeral> ephemeral = new LinkedHashMap<>(0);
     private final SequencedMap<Long, Effect.Expiry> expiries = new LinkedHashMap<>(0);
     private final Map<Integer, Effect.EarlierNumbers> earlierNumbers = new LinkedHashMap<>(0);
+    private final Map<Integer, Effect.Tenancy> tenancies = new LinkedHashMap<>(0);
     private final StoredNotes notes = new StoredNotes();
     private final FormerNames former = new FormerNames();
 
@@ -55,6 +56,10 @@ public final class StoredGenerations {
 
     public boolean isEphemeral(int lane) {
         return !ephemeral.isEmpty() && ephemeral.containsKey(lane);
+    }
+
+    public Effect.@Nullable Tenancy tenancy(int lane) {
+        return tenancies.get(lane);
     }
 
     public boolean hasEarlierNumbers(int lane) {
@@ -97,12 +102,17 @@ public final class StoredGenerations {
     void forget(int lane) {
         byLane.remove(lane);
         ephemeral.remove(lane);
+        tenancies.remove(lane);
         earlierNumbers.remove(lane);
         notes.forget(lane);
     }
 
     void add(Effect.Ephemeral name) {
         ephemeral.put(name.lane(), name);
+    }
+
+    void add(Effect.Tenancy name) {
+        tenancies.put(name.lane(), name);
     }
 
     void add(Effect.EarlierNumbers name) {
@@ -148,6 +158,7 @@ public final class StoredGenerations {
         byLane.values().forEach(out);
         tombstones.values().forEach(out);
         ephemeral.values().forEach(out);
+        tenancies.values().forEach(out);
         earlierNumbers.values().forEach(out);
         expiries.values().forEach(out);
         notes.describe(out);

@@ -207,6 +207,7 @@ class StoredFormatsTest {
                                 new Effect.HistoryClock(5, 30_000),
                                 new Effect.ExpireSteps(),
                                 new Effect.LogGoesBack(1, 40, 5),
+                                new Effect.Tenancy(1, 2, Long.MIN_VALUE + 1, Long.MAX_VALUE),
                                 new Effect.SealSteps(datedBlock()),
                                 new Effect.AddBlock(datedBlock()),
                                 new Effect.JoinBlocks(2, 4, datedBlock(), List.of(Samples.BYTES, Samples.ORDER)),

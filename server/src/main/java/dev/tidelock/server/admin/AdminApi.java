@@ -234,7 +234,10 @@ public final class AdminApi implements AutoCloseable {
             return admin.history(request, null, hold);
         }
         try {
-            return admin.history(request, new History.Scope(grants::allows, grants.listedClients()), hold);
+            return admin.history(
+                    request,
+                    new History.Scope(grants::allows, grants.listedClients(), grants.put(), grants.take()),
+                    hold);
         } catch (ClusterException e) {
             if (e.kind() == ClusterException.Kind.NOT_FOUND) {
                 throw Failure.FORBIDDEN.because("the token has no right on the connector '" + request.connector()

@@ -117,15 +117,16 @@ final class PortStream extends ServerCall.Listener<Request> {
             return;
         }
         try {
-            var grants = accessGrant.grants();
+            // It throws once the token has ended.
+            var _ = accessGrant.grants();
             RequestMarshaller.requireWithinLimit(request);
             reconnects &= !request.getLeave();
             if (feed != null) {
                 throw Failure.BAD_REQUEST.because("a feed takes no requests");
             } else if (client == null && request.getOpen().hasFeed()) {
-                openFeed(PortClient.admit(request.getOpen(), grants), request.getOpen());
+                openFeed(PortClient.admitBearer(request.getOpen(), accessGrant), request.getOpen());
             } else if (client == null) {
-                open(PortClient.admit(requireOpen(request), grants), request);
+                open(PortClient.admitBearer(requireOpen(request), accessGrant), request);
             } else if (request.hasOpen()) {
                 throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
             } else if (session != null) {

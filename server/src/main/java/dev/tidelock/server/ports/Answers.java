@@ -345,6 +345,7 @@ final class Answers implements Caller {
             case TOO_LARGE -> Failure.TOO_LARGE;
             case TOO_MANY -> Failure.TOO_MANY;
             case SUPERSEDED -> Failure.SUPERSEDED;
+            case FORBIDDEN -> Failure.FORBIDDEN;
             case FORGOTTEN -> Failure.FORGOTTEN;
             case HALTED -> Failure.UNAVAILABLE;
         };

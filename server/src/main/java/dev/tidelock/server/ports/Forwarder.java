@@ -79,7 +79,7 @@ public final class Forwarder {
      */
     public CompletableFuture<Response> carry(Request asked, AccessGrant grant, Duration timeout, Requester requester) {
         Request request = withDirection(asked);
-        PortClient client = PortClient.admit(request.getOpen(), grant.grants());
+        PortClient client = PortClient.admitBearer(request.getOpen(), grant);
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());

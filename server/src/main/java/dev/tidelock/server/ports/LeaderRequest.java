@@ -13,6 +13,7 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.server.security.Grants;
 import java.nio.ByteBuffer;
@@ -33,6 +34,7 @@ record LeaderRequest(
     // Fields that only servers add to a request.
     private static final int AGAIN_FIELD = 1000;
     private static final int BEARER_FIELD = 1001;
+    private static final int TENANT_FIELD = 1002;
 
     static LeaderRequest of(PortClient client, @Nullable Bearer bearer, Batch batch) {
         return new LeaderRequest(client, bearer, batch, Chance.random().nextLong(1, Long.MAX_VALUE), false, false);
@@ -42,7 +44,7 @@ record LeaderRequest(
     static LeaderRequest read(ByteString bytes) {
         ByteBuffer header = bytes.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
         Request request = parse(Request.parser(), bytes.substring(HEADER_BYTES));
-        PortClient client = PortClient.admit(request.getOpen(), Grants.ALL);
+        PortClient client = PortClient.admit(request.getOpen(), Grants.ALL).by(tenantOf(request));
         return new LeaderRequest(
                 client,
                 bearerOf(request),
@@ -55,6 +57,11 @@ record LeaderRequest(
     private static @Nullable Bearer bearerOf(Request request) {
         List<Long> numbers = request.getUnknownFields().getField(BEARER_FIELD).getFixed64List();
         return numbers.isEmpty() ? null : new Bearer(numbers.get(0), numbers.get(1));
+    }
+
+    private static Tenant tenantOf(Request request) {
+        List<Long> numbers = request.getUnknownFields().getField(TENANT_FIELD).getFixed64List();
+        return numbers.isEmpty() ? Tenant.NONE : new Tenant(numbers.get(0), numbers.get(1) != 0);
     }
 
     /** Reads no more than the header. */
@@ -81,6 +88,15 @@ record LeaderRequest(
                             .addFixed64(bearer.expiresMillis())
                             .build());
         }
+        Tenant tenant = client.tenant();
+        if (!tenant.equals(Tenant.NONE)) {
+            added.addField(
+                    TENANT_FIELD,
+                    UnknownFieldSet.Field.newBuilder()
+                            .addFixed64(tenant.id())
+                            .addFixed64(tenant.isConfined() ? 1 : 0)
+                            .build());
+        }
         if (again) {
             added.mergeVarintField(AGAIN_FIELD, 1);
         }
@@ -97,7 +113,12 @@ record LeaderRequest(
     LeaderRequest following(long generation) {
         Open open = client.open().toBuilder().setFollows(generation).build();
         return new LeaderRequest(
-                PortClient.admit(open, client.grants()), bearer, batch.withOpen(open), ticket, withdraws, again);
+                PortClient.admit(open, client.grants()).by(client.tenant()),
+                bearer,
+                batch.withOpen(open),
+                ticket,
+                withdraws,
+                again);
     }
 
     Opening.Kind kind() {
@@ -126,7 +147,8 @@ record LeaderRequest(
                 .setOpen(client.open().toBuilder().clearGeneration().clearCluster())
                 .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(batch.operations()))
                 .build();
-        PortClient anyGeneration = PortClient.admit(request.getOpen(), client.grants());
+        PortClient anyGeneration =
+                PortClient.admit(request.getOpen(), client.grants()).by(client.tenant());
         return new LeaderRequest(anyGeneration, null, new Batch(request, anyGeneration), ticket, true, false);
     }
 

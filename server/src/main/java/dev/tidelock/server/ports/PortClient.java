@@ -4,9 +4,11 @@ import com.google.common.base.CharMatcher;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.Grants;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,8 @@ public record PortClient(
         Open open,
         Grants grants,
         boolean mayPut,
-        boolean mayTake) {
+        boolean mayTake,
+        Tenant tenant) {
     static final int PORT_LENGTH = 512;
     static final int CLIENT_LENGTH = ConnectorLimits.CLIENT_NAME;
 
@@ -60,7 +63,20 @@ public record PortClient(
                 open,
                 grants,
                 mayPut,
-                mayTake);
+                mayTake,
+                Tenant.NONE);
+    }
+
+    /** As {@link #admit(Open, Grants)}, at the server that has been shown the token. */
+    public static PortClient admitBearer(Open open, AccessGrant pass) {
+        PortClient admitted = admit(open, pass.grants());
+        return pass.bearer() == null
+                ? admitted
+                : admitted.by(admitted.grants.tenantOf(admitted.connector, admitted.client));
+    }
+
+    PortClient by(Tenant opener) {
+        return new PortClient(connector, port, client, operation, open, grants, mayPut, mayTake, opener);
     }
 
     private static @Nullable Operation operation(Open open) {

@@ -121,7 +121,8 @@ public final class ShardSession {
             thread.execute(() -> deliver(lastResponse(ports.missing(client))));
             return;
         }
-        Opening opening = Handshake.opening(client.open(), kind, ports.clusterId());
+        Opening opening =
+                Handshake.opening(client.open(), kind, ports.clusterId()).by(client.tenant());
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(

@@ -52,7 +52,12 @@ public final class Relief {
         session.start(
                 copy,
                 new LocalCopy.Reader(
-                        client.connector(), client.port(), client.client(), feed.getFirstSeq(), feed.getPosition()));
+                        client.connector(),
+                        client.port(),
+                        client.client(),
+                        client.tenant(),
+                        feed.getFirstSeq(),
+                        feed.getPosition()));
         return session;
     }
 

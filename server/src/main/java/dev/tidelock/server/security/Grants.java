@@ -1,5 +1,10 @@
 package dev.tidelock.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.hash.Hashing;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Wildcard;
@@ -50,6 +55,20 @@ public record Grants(
 
     public boolean lists(String client) {
         return anyMatches(listedClients(), client);
+    }
+
+    /** Tokens with the same names of their own are of one service, and so are those without any that have the same grants. */
+    public Tenant tenantOf(String connector, String client) {
+        if (THROWAWAY_STEMS.stream().noneMatch(client::startsWith)) {
+            return Tenant.NONE;
+        }
+        List<String> own = listedClients();
+        List<List<String>> marks = own.isEmpty() ? List.of(clients, put, take, admin, monitor) : List.of(own);
+        String text = marks.stream()
+                .map(each -> each.stream().sorted().collect(joining("\n")))
+                .collect(joining("\0"));
+        long id = Hashing.sha256().hashString(text, UTF_8).asLong() | 1;
+        return new Tenant(id, !lists(client) && !administers(connector));
     }
 
     private static boolean isShared(String pattern) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Tenant;
 import dev.tidelock.keys.Routing;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Partitioning;
@@ -37,7 +38,7 @@ class RouteCheckTest {
                 .build();
         var grants = new Grants(List.of("*"), List.of("*"), List.of(), List.of(), List.of());
         RouteCheck check = RouteCheck.of(
-                new PortClient("w@1", "p", "c", Operation.PUT, open, grants, true, false),
+                new PortClient("w@1", "p", "c", Operation.PUT, open, grants, true, false, Tenant.NONE),
                 new Route(1, Operation.PUT, null, new Partitioning(4, "id", 7, Map.of("p", by))));
 
         RouteCheck.Misroute misroute = check == null ? null : check.judge(Value.json(item));

@@ -8,6 +8,7 @@ import dev.tidelock.engine.HistoryReader.Place;
 import dev.tidelock.engine.HistoryReader.Question;
 import dev.tidelock.engine.HistoryReader.Step;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Seek;
 import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Recording;
@@ -65,10 +66,25 @@ class HistoryTimesTest {
         put(1);
         elect(0);
         put(2);
+        assertThat(firstSince(between)).isEqualTo(1);
         elect(DAY_MILLIS);
         put(3);
 
         assertThat(firstSince(between)).isEqualTo(1);
+    }
+
+    @Test
+    void aClockThatWasFarBehindHidesNoDroppedItemFromASeek() {
+        start(LOG.replace("1d", "100ms"), "", DAY_MILLIS);
+        elect(DAY_MILLIS);
+        long before = nowMillis();
+        put(0);
+        disk.run(500);
+        elect(0);
+        put(1);
+        elect(DAY_MILLIS);
+
+        assertThat(seek(before).hears()).contains(Problem.GONE.name());
     }
 
     @Test
@@ -195,12 +211,17 @@ class HistoryTimesTest {
         return cluster.host(0).machine.epochMillis(cluster.host(0).nowNanos());
     }
 
-    /** The offset that a subscriber gets first after a seek to that time. */
-    private long firstSince(long millis) {
+    private Service seek(long millis) {
         var seek = new Seek(Seek.Target.TIME, millis, "", true);
         var opening = new Opening(Opening.Kind.STREAM, true, ++generation, Opening.ANY_GENERATION, 0, seek);
         Service reader = new Service(cluster, "out", "audit-" + generation, opening);
         disk.run(10);
+        return reader;
+    }
+
+    /** The offset that a subscriber gets first after a seek to that time. */
+    private long firstSince(long millis) {
+        Service reader = seek(millis);
         reader.take();
         disk.run(10);
         return LogItems.offset(reader.taken.getFirst());

@@ -460,6 +460,11 @@ public final class EngineHost implements Leadership {
         }
 
         @Override
+        public boolean isTimeConfirmed() {
+            return AgreedTime.ofServer().isConfirmed();
+        }
+
+        @Override
         public void runAside(long deployment, Job job) {
             jobs.start(deployment, job);
         }

@@ -14,6 +14,7 @@ import dev.tidelock.engine.HistoryReader;
 import dev.tidelock.engine.HistoryReader.Operation;
 import dev.tidelock.engine.HistoryReader.Place;
 import dev.tidelock.keys.KeyPath;
+import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Value;
 import dev.tidelock.model.Wildcard;
@@ -42,8 +43,21 @@ public final class HistoryQueries {
     /** Of one step's values. A broadcast to many readers has its item once for each. */
     private static final long MOST_STEP_BYTES = 16L << 20;
 
-    /** See {@link History.Scope}. */
-    public record Visible(Set<String> putPorts, Set<String> takePorts, List<String> clients) {}
+    /** See {@link History.Scope}. Release 0.6.0 knows only the ports that the connector has now. */
+    public record Visible(
+            Set<String> putPorts,
+            Set<String> takePorts,
+            List<String> clients,
+            @Nullable Patterns patterns) {}
+
+    /** Of ports as {@code CONNECTOR/PORT}. */
+    public record Patterns(String connector, List<String> puts, List<String> takes) {
+        private Predicate<String> ports(List<String> patterns) {
+            List<Wildcard> wildcards = patterns.stream().map(Wildcard::new).toList();
+            return port -> Stream.of(connector, PartitionNames.wholeOf(connector))
+                    .anyMatch(name -> wildcards.stream().anyMatch(each -> each.matches(name + "/" + port)));
+        }
+    }
 
     /**
      * See {@link HistoryReader.Question}. The key is a string, a number, or either. Without {@code keyFields} it lies at the part's own.
@@ -97,9 +111,10 @@ public final class HistoryQueries {
             @Nullable Place reached,
             long newestTime,
             @Nullable Recording settings,
-            @Nullable Withheld withheld) {
+            @Nullable Withheld withheld,
+            boolean hasEnded) {
         public Found withoutSteps() {
-            return new Found(present, List.of(), reached, newestTime, settings, withheld);
+            return new Found(present, List.of(), reached, newestTime, settings, withheld, hasEnded);
         }
     }
 
@@ -152,7 +167,7 @@ public final class HistoryQueries {
                 PATIENCE,
                 (admin, done) -> admin.history(search.part().deployment(), done::complete));
         if (history.isEmpty()) {
-            return new Found(false, List.of(), null, 0, null, null);
+            return new Found(false, List.of(), null, 0, null, null, false);
         }
         HistoryReader reader = history.get();
         Recording settings = reader.settings();
@@ -191,12 +206,19 @@ public final class HistoryQueries {
             if (search.withholds() && bytes > search.mostBytes()) {
                 Place place = step.place();
                 Place before = new Place(place.time(), place.step() - 1);
-                return new Found(true, steps, before, reader.newestTime(), settings, new Withheld(place, more));
+                return new Found(
+                        true,
+                        steps,
+                        before,
+                        reader.newestTime(),
+                        settings,
+                        new Withheld(place, more),
+                        reader.hasEnded());
             }
             hold.accept(bytes);
             steps.add(new Step(step.place(), step.epochMillis(), entries(step.operations())));
         }
-        return new Found(true, steps, answer.reached(), reader.newestTime(), settings, null);
+        return new Found(true, steps, answer.reached(), reader.newestTime(), settings, null, reader.hasEnded());
     }
 
     /** As {@link #entries} would have them, but that opaque bytes take a third more. */
@@ -217,9 +239,12 @@ public final class HistoryQueries {
             return _ -> true;
         }
         List<Wildcard> clients = visible.clients().stream().map(Wildcard::new).toList();
+        Patterns patterns = visible.patterns();
+        Predicate<String> puts = patterns == null ? _ -> false : patterns.ports(patterns.puts());
+        Predicate<String> takes = patterns == null ? _ -> false : patterns.ports(patterns.takes());
         return operation -> switch (operation.kind()) {
-                    case PUT -> visible.putPorts().contains(operation.end());
-                    case TAKE -> visible.takePorts().contains(operation.end());
+                    case PUT -> visible.putPorts().contains(operation.end()) || puts.test(operation.end());
+                    case TAKE -> visible.takePorts().contains(operation.end()) || takes.test(operation.end());
                     case ASIDE -> false;
                 }
                 && clients.stream().anyMatch(own -> own.matches(operation.client()));

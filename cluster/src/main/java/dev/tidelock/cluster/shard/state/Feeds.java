@@ -62,7 +62,7 @@ public final class Feeds {
                 }
                 takes = state.takes(reader.connector(), reader.port(), reader.client());
             }
-            if (takes == null || !takes.exists()) {
+            if (takes == null || !takes.exists() || !takes.isFor(reader.tenant())) {
                 end();
             } else {
                 nextSeq = takes.read(nextSeq, sink);
