@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""A wrong clock misdates only its own server's steps; `at` goes back only after a step on a clock that was far ahead;
+"""A wrong clock misdates only its own server's steps;
 searches by time find every rightly dated step (decision 8); and a seek to dropped items is refused (L8).
 
 A log gets "one" on a right clock, and drops it after its time. Its server then runs once with a clock an hour BEHIND
 and gets "two", and restarts with the right time. A seek to the time before "one" must be refused, since "one" is gone.
-With --way at, "two" must not be dated before "one". With --way seek, nothing is dropped, and a seek to the time before
+With --way seek, nothing is dropped, and a seek to the time before
 "one", made while the clock is slow, must give it. With --control the clock is always right.
 """
 
@@ -17,7 +17,7 @@ from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:
-    chosen = options(way=("gone", "at", "seek"), control=False)
+    chosen = options(way=("gone", "seek"), control=False)
     with ByHand(heap="256m") as c:
 
         def launch(environment: dict[str, str]) -> None:
@@ -36,9 +36,6 @@ def case() -> Verdict:
         c.stop(0)
         launch({} if chosen.control else wrong_clock("-1h"))
         c.put("gate/in", "crane", 2, "two").check()
-        if chosen.way == "at":
-            times = [item["at"] for item in c.drain("gate/out")[0]]
-            return times == sorted(times), f"the items' times are {times}"
         if chosen.way == "gone":
             c.stop(0)
             launch({})

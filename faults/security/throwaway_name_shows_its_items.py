@@ -4,7 +4,7 @@
 One firm takes an item under a throwaway name. The other tries to peek, to repeat the take and to collect at each
 server, also after a change. The first firm's next token must still get the item."""
 
-from harness.cluster import Verdict, require, run
+from harness.cluster import Json, Verdict, require, run
 from harness.secured import Secured
 from harness.servers_by_hand import ByHand
 
@@ -26,11 +26,13 @@ def case() -> Verdict:
             return str(secured.issue("--client", f"{firm}-*", "--client", "tmp-*", "--take", "bids/out")["token"])
 
         def seen_by(firm: str) -> list[bool]:
-            bearer, name = token(firm), {"port": "bids/out", "client": NAME[1]}
+            bearer = token(firm)
+            name: Json = {"port": "bids/out", "client": NAME[1]}
+            calls: dict[str, Json] = {"take": {"seq": 1}, "resume": {"peek": True}}
             answers = [
-                secured.call(server, method, {**name, **fields}, token=bearer)
+                secured.call(server, method, name | fields, token=bearer)
                 for server in range(3)
-                for method, fields in (("take", {"seq": 1}), ("resume", {"peek": True}))
+                for method, fields in calls.items()
             ]
             collected = secured.cli("collect", "bids/out", *NAME, "--keep", token=bearer).text
             return [SECRET in str(each) for each in (*answers, collected)]

@@ -26,7 +26,11 @@ record Remains(Operation operation, long generation, Ledger ledger, Effect.@Null
             End end = stored.end();
             for (Ledger ledger : end.kind() == kind && end.name().equals(port) ? stored.ledgers() : List.<Ledger>of()) {
                 if (ledger.client().equals(client)) {
-                    return new Remains(operation, stored.generations().of(ledger.lane()), stored.ledger(ledger.lane()), stored.generations().tenancy(ledger.lane()));
+                    return new Remains(
+                            operation,
+                            stored.generations().of(ledger.lane()),
+                            stored.ledger(ledger.lane()),
+                            stored.generations().tenancy(ledger.lane()));
                 }
             }
         }

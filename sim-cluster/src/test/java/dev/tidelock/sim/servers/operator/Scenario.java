@@ -1,5 +1,6 @@
 package dev.tidelock.sim.servers.operator;
 
+import java.util.concurrent.TimeUnit;
 import dev.tidelock.sim.servers.ClusterSimulation;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.Mix;
@@ -11,6 +12,7 @@ import java.util.stream.LongStream;
 /** Plays a script on a healthy cluster of a1, b1 and c1, where nothing fails unless the script says so. */
 final class Scenario {
     private static final int SEEDS = 3;
+    private static final long JOINING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private Scenario() {}
 
@@ -27,6 +29,9 @@ final class Scenario {
                 .limit(SEEDS)
                 .forEach(seed -> ClusterSimulation.run(seed, world -> {
                     var stage = new Stage(world);
+                    // An operator who looks before all have joined is advised to do with three copies.
+                    stage.cluster.machines().forEach(Machine::start);
+                    world.sleep(JOINING_NANOS);
                     var _ = new Healing(stage).run();
                     script.accept(stage);
                     stage.cluster.machines().forEach(Machine::checkForBugs);
