@@ -207,6 +207,7 @@ class ArchitectureTest {
                         "BufferEnd.backdate",
                         "BufferEnd.oldestAgeMillis",
                         "LiveEnd.letter",
+                        "TimeOfDay.hear",
                         "TimeOfDay.peek",
                         "Table.newSerial");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
@@ -215,6 +216,7 @@ class ArchitectureTest {
                 .containsExactlyInAnyOrder(
                         "nanos",
                         "epochMillis",
+                        "isTimeConfirmed",
                         "turnNanos",
                         "streamBytes",
                         "pieceBytes",

@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This server's time of day, unless most of the clocks that it is compared with say that it is wrong. Then it is theirs. It only
- * dates steps: no wait or token goes by it. Any thread may ask.
+ * This server's time of day, unless most of the clocks that it is compared with say that it is wrong. Then it is theirs. It dates
+ * steps, and no wait goes by it. Any thread may ask.
  */
 public final class AgreedTime {
     /** More than a reading's error and the usual differences between machines. */
