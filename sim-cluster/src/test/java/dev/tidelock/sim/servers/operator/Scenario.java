@@ -1,10 +1,10 @@
 package dev.tidelock.sim.servers.operator;
 
-import java.util.concurrent.TimeUnit;
 import dev.tidelock.sim.servers.ClusterSimulation;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.Mix;
 import dev.tidelock.sim.servers.world.World;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
