@@ -228,6 +228,7 @@ class ArchitectureTest {
                         "chunks",
                         "door",
                         "level",
+                        "reportBug",
                         "giveUpTerm");
     }
 
