@@ -304,6 +304,20 @@ class Outages(Case):
                 self.assertEqual(writer.put(items[1])["outcome"], "completed")
                 self.assertEqual(json.loads(reader.call("fetch")["value"]["json"]), items[1])
 
+    def test_a_numbered_put_does_not_fire_again_in_another_division(self) -> None:
+        (self.cluster.folder / "anew.treo").write_text("import reo.lossy; anew(in, out) { lossy(in, out) }")
+        repeat, item = {"client": "w", "startingAt": 1, "keepOutcomes": True}, {"key": key_of(1)}
+        self.cluster.run("deploy", "anew.treo", "--partitions=2", "--key=key")
+        first = self.drivers[0].writer("anew/in", **repeat).put(item)
+        self.cluster.run("deploy", "anew.treo", "--partitions=4", "--key=key", "--yes")
+        with self.assertRaisesRegex(ChildProcessError, "another count of partitions"):
+            self.cluster.run("put", "anew/in", json.dumps(item), "--client=w", "--seq=1")
+        for driver in self.drivers:
+            with self.subTest(driver.language):
+                with self.rejects("REPARTITIONED"):
+                    driver.writer("anew/in", **repeat)
+                self.assertEqual(driver.writer("anew@1/in", **repeat).put(item), first)
+
     def _halves(self, driver: Driver, **settings: object) -> Halves:
         halves = Halves()
         address = self.environment_at(halves)["TIDELOCK_CLUSTER"]

@@ -27,7 +27,8 @@ export class Connection {
         await whole.close();
         throw new TidelockError("BAD_REQUEST", `${port} is not divided into partitions`);
       }
-      const noReplay = puts && settings.resume ? whyNoReplay(whole.atOpen?.numbering, port, settings) : undefined;
+      const isTold = puts && (settings.resume || settings.replaysAt(port));
+      const noReplay = isTold ? whyNoReplay(whole.atOpen?.numbering, port, settings) : undefined;
       if (noReplay && settings.startingAt) {
         await whole.close();
         throw noReplay;

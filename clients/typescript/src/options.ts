@@ -150,6 +150,11 @@ export class SessionSettings {
     this.isNamed = client !== undefined;
   }
 
+  /** Whether a shared writer's numbers may be those of puts that another count or key would send elsewhere. */
+  replaysAt(port: string): boolean {
+    return this.keepOutcomes && this.startingAt !== undefined && !this.partitions && !port.includes("@");
+  }
+
   /** Whether both resume one name, at some partition that they share. */
   mayEnd(other: SessionSettings): boolean {
     const shares = this.partitions?.some((index) => other.partitions?.includes(index) ?? true) ?? true;

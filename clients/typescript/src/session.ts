@@ -106,8 +106,9 @@ export class Session implements Listener {
     const confirm = ephemeral && !puts;
     const open = { port, client, resume, ephemeral, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
     const subscription = { throwaway: settings.forgetOnClose && !(puts || resume), seek: settings.seek ?? null };
+    const replays = puts && settings.replaysAt(port);
     const stay = settings.isNamed || subscription.throwaway;
-    this.#link = new Link(servers, { ...open, ...subscription, stay, renumber: settings.renumbers }, this);
+    this.#link = new Link(servers, { ...open, ...subscription, stay, replays, renumber: settings.renumbers }, this);
     this.#link.askNext();
   }
 

@@ -110,6 +110,10 @@ class SessionOptions:
         # Whether its caller has stopped waiting for the opening.
         self.given_up = False
 
+    def replays_at(self, port: str) -> bool:
+        """Whether a shared writer's numbers may be those of puts that another count or key would send elsewhere."""
+        return self.keep_outcomes and bool(self.starting_at) and self.partitions is None and "@" not in port
+
     def may_end(self, other: "SessionOptions") -> bool:
         """Whether both resume one name, at some partition that they share."""
         apart = self.partitions and other.partitions and set(self.partitions).isdisjoint(other.partitions)

@@ -50,7 +50,8 @@ class Connection:
             if options.partitions not in (None, [whole.window.partition]):
                 whole.start_closing()
                 raise TidelockError(Code.BAD_REQUEST, f"{port} is not divided into partitions")
-            no_replay = _no_replay(whole.at_open.numbering, port, options) if puts and options.resume else None
+            is_told = puts and (options.resume or options.replays_at(port))
+            no_replay = _no_replay(whole.at_open.numbering, port, options) if is_told else None
             if no_replay and options.starting_at:
                 whole.start_closing()
                 raise no_replay

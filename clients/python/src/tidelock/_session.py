@@ -132,6 +132,7 @@ class Session:
         opening.ephemeral = options.ephemeral
         opening.partition_epoch = partition_epoch
         opening.stay = options.is_named or (options.forget_on_close and not puts)
+        opening.replays = puts and options.replays_at(port)
         opening.renumber = options.renumbers
         opening.confirm = options.ephemeral and not puts
         opening.throwaway = options.forget_on_close and not (puts or options.resume)

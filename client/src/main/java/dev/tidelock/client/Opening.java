@@ -76,7 +76,7 @@ final class Opening {
             throw new TidelockException(Code.BAD_REQUEST, port + " is not divided into partitions");
         }
         Numbering numbering = Numbering.PRESENT;
-        if (puts && options.resumes()) {
+        if (puts && (options.resumes() || options.replaysAt(port))) {
             numbering = open.atOpen().getNumbering();
         }
         if (numbering != Numbering.PRESENT && options.firstSeq() > 0) {

@@ -139,6 +139,7 @@ final class Session implements Link.Listener {
                 .setPort(port)
                 .setPartitionEpoch(terms.partitionEpoch())
                 .setRenumber(terms.renumbers())
+                .setReplays(puts && options.replaysAt(port))
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())

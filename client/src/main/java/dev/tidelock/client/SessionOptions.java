@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import dev.tidelock.keys.PartitionNames;
 import java.util.Set;
 import java.util.UUID;
 
@@ -167,6 +168,14 @@ public record SessionOptions(
     /** Whether opening ends the name's other sessions. */
     boolean resumes() {
         return !forgetOnClose && !shared;
+    }
+
+    /**
+     * Whether a shared writer's numbers may be those of earlier puts, which another count or key would send elsewhere to fire again.
+     * One that names its partition finds their outcomes there.
+     */
+    boolean replaysAt(String port) {
+        return shared && firstSeq > 0 && partitions.isEmpty() && PartitionNames.indexOf(port) == PartitionNames.NONE;
     }
 
     /** A worker's name, which the cluster erases by itself once the session is gone. */

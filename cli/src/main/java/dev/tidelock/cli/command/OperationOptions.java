@@ -171,8 +171,9 @@ final class OperationOptions {
     }
 
     static String displaced(PortSession session) {
-        return "  No repeat is safe: another run has taken over the name '" + session.client()
-                + "', and with it these numbers. Give runs that overlap different names.";
+        return "  No repeat is safe, since the numbers of '" + session.client()
+                + "' may now stand for other operations."
+                + " If another run has taken over that name, give runs that overlap different names.";
     }
 
     /** The command that repeats the session's operation {@code repeatedSeq}. */

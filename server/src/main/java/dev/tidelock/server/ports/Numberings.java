@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.keys.PartitionNames;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
@@ -34,9 +35,12 @@ public final class Numberings {
         this.forwarder = forwarder;
     }
 
-    /** Whether a library opens a named writer, and not one of its partitions. */
+    /** Whether a library opens a writer that may go by its numbers, and not one of its partitions. */
     public static boolean isOwedTo(Open open) {
-        return open.getResume() && open.getIsPutPort() && open.getPartitionEpoch() == 0 && !open.getRenumber();
+        boolean asks = open.getResume()
+                ? open.getIsPutPort()
+                : open.getReplays() && open.getGeneration() == Opening.ANY_GENERATION;
+        return asks && open.getPartitionEpoch() == 0 && !open.getRenumber();
     }
 
     /** Call it on that thread. It never fails. */
