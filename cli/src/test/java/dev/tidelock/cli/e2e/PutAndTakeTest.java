@@ -134,7 +134,7 @@ class PutAndTakeTest {
         cli.pipe(String.join("\n", numbers(50).subList(4, 50)), "put", "pipe/in")
                 .exits(0);
         String complaint = new String(take.getErrorStream().readAllBytes(), UTF_8);
-        assertThat(take.waitFor()).isEqualTo(1);
+        assertThat(take.waitFor()).isEqualTo(3);
 
         String client = clients("pipe").getFirst();
         assertThat(complaint).contains("tidelock collect pipe/out --client " + client + " --erase");
