@@ -46,12 +46,16 @@ record Installation(RolloutRow row, PartOrders orders, Capacity capacity, ChunkF
         Layout earlier = state.earlier();
         Deployment twin = awaitTwin(state);
         var legacy = new Legacy(earlier, twin == null ? null : twin.layout(), orders::count);
+        if (legacy.whyNotFromTwin(row.name(), row.level()) != null) {
+            // Only release 0.6.0 begins such an install, and the other partitions cannot go back.
+            legacy = new Legacy(earlier, null, orders::count);
+        }
         List<Layout> sources = legacy.sources.isEmpty() ? List.of(layout) : legacy.sources;
         boolean redivided = state.repartitioned() || legacy.isFromTwin();
         Definition definition = row.definition(layout);
         Consignments consignments = legacy.consignTo(definition);
         try {
-            legacy.requireFit(row.name(), definition, row.level());
+            legacy.requireFit(row.name(), definition);
             reserve(consignments, sources, redivided);
             definition.plan().parts().forEach(TrialInstall::requireInstallable);
         } catch (ClusterException e) {

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.control.rollout;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -50,7 +51,11 @@ public final class JointStart {
         Table<Integer, Integer, Long> diskBytes = TreeBasedTable.create();
         Map<Integer, Long> heapBytes = new TreeMap<>();
         Maps.filterKeys(definitions, name -> !legacyOf(name).stocks.isEmpty()).forEach((name, definition) -> {
-            legacyOf(name).requireFit(name, definition, catalog.level());
+            ClusterException refusal = legacyOf(name).whyNotFromTwin(name, catalog.level());
+            if (refusal != null) {
+                throw refusal;
+            }
+            legacyOf(name).requireFit(name, definition);
             // A shard that is yet to be made cannot be asked.
             if (definition.plan().parts().stream()
                     .allMatch(part -> catalog.shards().get(part.shard()) != null)) {

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control.rollout;
 
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -110,10 +111,11 @@ public final class Legacy {
                 .toList();
     }
 
-    /** Throws if the connector cannot have it, however much room there is. */
-    void requireFit(String name, Definition definition, int level) {
+    /** Null if it can have its twin's take ports. */
+    @Nullable
+    ClusterException whyNotFromTwin(String name, int level) {
         if (sources.size() > 1 && level < Levels.FOURTH) {
-            throw Refusals.of(
+            return Refusals.of(
                     "the numbers of the readers of " + name + " could not go on",
                     portsOfTwin.stream().sorted().map(port -> "port " + port).toList(),
                     "bring all servers to this release, and run `tidelock upgrade --finish`");
@@ -123,11 +125,16 @@ public final class Legacy {
                 .map(port -> "port " + port.name() + " keeps " + Difference.items(port.items()))
                 .toList();
         if (!kept.isEmpty()) {
-            throw Refusals.of(
+            return Refusals.of(
                     name + " has takes from an earlier division, for which no client has said done",
                     kept,
                     "`inspect` lists their clients, and `collect` gets them");
         }
+        return null;
+    }
+
+    /** Throws if the connector cannot have it, however much room there is. */
+    void requireFit(String name, Definition definition) {
         List<String> losses = stocks.isEmpty()
                 ? List.of()
                 : new Inheritance(

@@ -185,11 +185,18 @@ final class Family {
 
     private boolean mayRefuse(Partitioned state, boolean redivides, Shape shape, Answer<?> answer) {
         return stage.mayRefuse(answer.span())
-                || (world.mix.beginsAtEarlierLevel && answer.toString().contains("upgrade --finish"))
+                || isOwedToEarlierLevel(answer)
                 || (redivides && answer.toString().contains("undelivered"))
+                || (!state.runs() && answer.toString().contains("taken ahead"))
                 || state.shapes().values().stream()
                         .anyMatch(
                                 number -> shape.capacity() < shapes.get(number).capacity());
+    }
+
+    /** Readers' numbers go on from partition 0 and back only from level 4 on. */
+    boolean isOwedToEarlierLevel(Answer<?> refusal) {
+        return world.mix.beginsAtEarlierLevel
+                && Stream.of("upgrade --finish", "from an earlier division").anyMatch(refusal.toString()::contains);
     }
 
     void changeOne(int index, Shape shape) {

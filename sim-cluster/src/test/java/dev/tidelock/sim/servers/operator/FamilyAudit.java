@@ -94,23 +94,29 @@ final class FamilyAudit {
         divideWithoutReaders();
     }
 
-    /** A partition that would go may keep takes of readers that are gone, and the refusal then says how to give those up. */
     private void divideWithoutReaders() {
         Division division = allowed(family.anyDivision());
+        deploy(division, true);
+        divideAnew(division);
+    }
+
+    /** It must work, unless it is refused for takes that nobody is left to acknowledge, or for the level. Those are then given up. */
+    private void deploy(Division division, boolean readersAreGone) {
         var answer = family.deploy(division, Shape.FREE, true);
-        if (answer.isRefused() && answer.toString().contains("--forget --force")) {
+        if (answer.isRefused()
+                && (family.isOwedToEarlierLevel(answer)
+                        || (readersAreGone && answer.toString().contains("taken ahead")))) {
             world.note("takes of lost readers keep a partition", answer);
             family.undeploy(Division.WHOLE, true, true).require("undeploy");
-        } else {
-            answer.require("deploy");
+            answer = family.deploy(division, Shape.FREE, true);
         }
-        divideAnew(division);
+        answer.require("deploy");
     }
 
     /** Whatever a storm has left half done, the same command finishes. */
     private Division finishDeploy(Partitioned found) {
         Division division = found.runs() ? found.division() : allowed(family.lastAsked);
-        family.deploy(division, Shape.FREE, true).require("deploy");
+        deploy(division, !found.runs());
         Status.Reply status = stage.status().require("status");
         require(
                 status.connectors().stream()
@@ -171,7 +177,7 @@ final class FamilyAudit {
 
     /** An empty connector must take any division, and then pass an item. */
     private void divideAnew(Division division) {
-        family.deploy(division, Shape.FREE, true).require("deploy");
+        deploy(division, false);
         var writer = new RoutingClient(stage, family);
         long item =
                 writer.putWithKey(Ledger.IN, TIMEOUT).orElseThrow(() -> new AssertionError("a put finds no partition"));

@@ -43,16 +43,22 @@ final class RoutingClient {
     private static final class Lane {
         final int index;
         final String port;
-        long seq = 1;
+        final Numbers numbers;
         long generation = Opening.FIRST_GENERATION;
 
         /** When it first completed an operation in that generation. */
         long sinceNanos = Span.NEVER;
 
-        Lane(int index, String port) {
+        Lane(int index, String port, Numbers numbers) {
+            this.numbers = numbers;
             this.index = index;
             this.port = port;
         }
+    }
+
+    /** A reader's are the same without partitions and at partition 0. */
+    private static final class Numbers {
+        long seq = 1;
     }
 
     /** A last word on an operation: an outcome, or an error that says that it has not happened. */
@@ -117,11 +123,11 @@ final class RoutingClient {
         lastRepeat = () -> {};
         stopping = false;
         for (Lane lane : lanes.values()) {
-            while (lane.seq > 1
+            while (lane.numbers.seq > 1
                     && isStale(settle(
                             Request.newBuilder()
                                     .setOpen(opening(lane).setGeneration(lane.generation))
-                                    .setDone(lane.seq - 1)
+                                    .setDone(lane.numbers.seq - 1)
                                     .setPing(true)
                                     .build(),
                             SILENCE,
@@ -158,7 +164,7 @@ final class RoutingClient {
                 .collect(Collectors.joining("", "{\"n\":" + item, "}"));
         int index = world.pick(Division.allIndexes());
         for (int hops = 0; hops < MOST_HOPS && !stopping; hops++) {
-            Lane lane = lane(index, port);
+            Lane lane = lane(index, port, false);
             long sentNanos = world.clock.nanos();
             Word word = operate(lane, item, ByteString.copyFromUtf8(json), timeout);
             var span = new Span(sentNanos, world.clock.nanos());
@@ -190,7 +196,8 @@ final class RoutingClient {
         int index = Division.WHOLE;
         for (int hops = 0; hops < MOST_HOPS && !stopping; hops++) {
             long sentNanos = world.clock.nanos();
-            ApiException error = operate(lane(index, KeyedLedger.RESULT), 0, ByteString.copyFromUtf8(json), SILENCE)
+            ApiException error = operate(
+                            lane(index, KeyedLedger.RESULT, false), 0, ByteString.copyFromUtf8(json), SILENCE)
                     .error();
             if (error == null) {
                 return;
@@ -205,17 +212,22 @@ final class RoutingClient {
 
     /** Returns the item's text if one was taken. */
     Optional<String> take(int index, String port, Duration timeout) {
-        Word word = operate(lane(index, port), 0, null, timeout);
+        Word word = operate(lane(index, port, true), 0, null, timeout);
         if (isStale(word) && !stopping) {
-            word = operate(lane(index, port), 0, null, timeout);
+            word = operate(lane(index, port, true), 0, null, timeout);
         }
         return Optional.ofNullable(word.response())
                 .filter(response -> response.getCompletedCount() > 0)
                 .map(response -> response.getCompleted(0).getValues(0).toStringUtf8());
     }
 
-    private Lane lane(int index, String port) {
-        return lanes.computeIfAbsent(family.nameOf(index) + "/" + port, _ -> new Lane(index, port));
+    private Lane lane(int index, String port, boolean takes) {
+        Lane twin = takes && (index == 0 || index == Division.WHOLE)
+                ? lanes.get(family.nameOf(index == 0 ? Division.WHOLE : 0) + "/" + port)
+                : null;
+        return lanes.computeIfAbsent(
+                family.nameOf(index) + "/" + port,
+                _ -> new Lane(index, port, twin == null ? new Numbers() : twin.numbers));
     }
 
     private Word operate(Lane lane, long item, @Nullable ByteString value, Duration timeout) {
@@ -223,12 +235,12 @@ final class RoutingClient {
                 .setOpen(opening(lane)
                         .setGeneration(lane.generation)
                         .setConfirm(confirms && lane.port.equals(KeyedLedger.WORK)))
-                .setDone(Math.max(0, lane.seq - 2));
+                .setDone(Math.max(0, lane.numbers.seq - 2));
         Request request = (value == null
                         ? builder.addTakes(
-                                Takes.newBuilder().setFirstSeq(lane.seq).setCount(1))
+                                Takes.newBuilder().setFirstSeq(lane.numbers.seq).setCount(1))
                         : builder.addPuts(
-                                Puts.newBuilder().setFirstSeq(lane.seq).addValues(value)))
+                                Puts.newBuilder().setFirstSeq(lane.numbers.seq).addValues(value)))
                 .build();
         long sentNanos = world.clock.nanos();
         Word word = settle(request, timeout, false);
@@ -251,7 +263,7 @@ final class RoutingClient {
         var entry = new Ledger.Entry(
                 lane.port,
                 name,
-                lane.seq++,
+                lane.numbers.seq++,
                 value != null || completed == null ? item : KeyedLedger.itemIn(json),
                 span,
                 completed == null ? null : Long.toHexString(completed.getSteps(0)));
@@ -290,8 +302,8 @@ final class RoutingClient {
         if (response != null) {
             lane.generation = response.getOpened().getGeneration();
             lane.sinceNanos = world.clock.nanos();
-            if (response.getOpened().getNextSeq() != lane.seq) {
-                complaint = "a resume gives " + response.getOpened() + " in place of seq " + lane.seq;
+            if (response.getOpened().getNextSeq() != lane.numbers.seq) {
+                complaint = "a resume gives " + response.getOpened() + " in place of seq " + lane.numbers.seq;
             }
         }
     }
