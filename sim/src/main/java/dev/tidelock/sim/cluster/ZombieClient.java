@@ -1,5 +1,7 @@
 package dev.tidelock.sim.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
@@ -13,6 +15,9 @@ final class ZombieClient implements Caller {
 
     private final World world;
     private final String name;
+
+    /** A deposed leader may not know of the resume. It answers a stream's opening without a commit, but can save none of its requests. */
+    private boolean metDeposedLeader;
 
     private ZombieClient(World world, String name) {
         this.world = world;
@@ -29,8 +34,10 @@ final class ZombieClient implements Caller {
                 client.random.nextLong(LONGEST_SLEEP_NANOS),
                 () -> world.shardOf(port)
                         .someLeader()
-                        .ifPresent(leader -> leader.input(
-                                engine -> engine.open(World.NAME, port, zombieClient.name, opening, zombieClient))));
+                        .ifPresent(leader -> {
+                            zombieClient.metDeposedLeader = !leader.isInOffice();
+                            leader.input(engine -> engine.open(World.NAME, port, zombieClient.name, opening, zombieClient));
+                        }));
     }
 
     @Override
@@ -42,7 +49,7 @@ final class ZombieClient implements Caller {
 
     @Override
     public void opened(Operation operation, long nextSeq, long done) {
-        throw new IllegalStateException("an earlier life of " + name + " has opened again");
+        checkState(metDeposedLeader, "an earlier life of %s has opened again", name);
     }
 
     @Override
