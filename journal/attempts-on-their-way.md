@@ -30,7 +30,7 @@ A first attempt is never free, so a job with one try still runs at most once. Be
 - Behind a buffer or a cut, each job costs one more report and one more write of its row. A `jobs` whose `work` is its workers' port on the same shard pays nothing.
 - A bag, pool or join that has been asked keeps an index of its tickets until its leader changes.
 - An attempt that no take has reported keeps its lease while a part on its way is out of reach.
-- No stored format changes. Below level 4, a far port that a filter bars is not seen, and a letter that another shard takes may not be told.
+- A first attempt's row has one more mark, which 0.6.0 ignores. Below level 4, a far port that a filter bars is not seen, and a letter that another shard takes may not be told.
 
 ## What cannot be told
 

@@ -95,7 +95,7 @@ final class Jobs implements Cancellable {
         WAITING,
         /** It is in the outlet for {@code work}, which has its jobs oldest first. Its row's time is the lease that its ticket tells, in milliseconds. */
         OFFERED,
-        /** Since its time. A fourth mark is the lease that its ticket tells, which 0.4.0 leaves out, and a fifth its {@link Standing}. */
+        /** Since its time. A fourth mark is the lease that its ticket tells, which 0.4.0 leaves out, and a fifth its {@link Standing}. That of a first attempt is a sixth, since 0.6.0 would take it for a retry's. */
         LEASED,
         /** Its one item is what is to leave. An earlier job of its key has yet to leave by the other output. */
         FINISHED,
@@ -625,7 +625,8 @@ final class Jobs implements Cancellable {
         long fourth = row.marks().length > 3 ? row.mark(3) : 0;
         job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : job.state == State.LEASED ? fourth : 0;
         job.pauseNanos = job.state == State.WAITING ? fourth : 0;
-        job.standing = row.marks().length > 4 ? Standing.BY_CODE.get((int) row.mark(4)) : Standing.COUNTED;
+        int marks = row.marks().length;
+        job.standing = marks > 4 ? Standing.BY_CODE.get((int) row.mark(marks - 1)) : Standing.COUNTED;
         offersAreOutdated |= job.state == State.OFFERED
                 && (row.timeNanos != definition.leaseMillis()
                         || (job.attempts == 0 && (job.standing == Standing.COUNTED) != trail.isDirect()));
@@ -1271,9 +1272,11 @@ final class Jobs implements Cancellable {
         long code = State.BY_CODE.indexOf(state);
         long fourth = state == State.LEASED ? job.toldLeaseMillis : job.pauseNanos;
         boolean mayGoUncounted = job.standing != Standing.COUNTED && (state == State.OFFERED || state == State.LEASED);
+        boolean isFirst = job.attempts == (state == State.OFFERED ? 0 : 1);
+        long standing = Standing.BY_CODE.indexOf(job.standing);
         long[] marks = Arrays.copyOf(
-                new long[] {code, job.attempts, job.serial, fourth, Standing.BY_CODE.indexOf(job.standing)},
-                mayGoUncounted ? 5 : fourth > 0 ? 4 : 3);
+                new long[] {code, job.attempts, job.serial, fourth, isFirst ? 0 : standing, standing},
+                !mayGoUncounted ? (fourth > 0 ? 4 : 3) : isFirst ? 6 : 5);
         long time = state == State.OFFERED ? definition.leaseMillis() : job.time;
         table.put(new TableRow(job.id, job.line.key, time, marks, items), keptItems);
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Move;
@@ -8,6 +9,7 @@ import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
@@ -25,6 +27,7 @@ final class Comparison {
     private final long deployment;
     private final int inDoubt;
     private final List<Effect> follower = new ArrayList<>();
+    private final List<Move> moves = new ArrayList<>();
 
     /** To be made between turns. The leader's side arrives with its next commit. */
     Comparison(Admin leader, PartReport part, World world) {
@@ -37,6 +40,7 @@ final class Comparison {
                     ? Buffer.nameAt(end.name()).equals(end.name())
                     : end.kind() != End.Kind.PUSH) {
                 Move move = Move.whole(new Stock(end.kind(), end.name(), end.waiting(), 0, 0), index);
+                moves.add(move);
                 checkState(
                         leader.export(deployment, List.of(move), Portion.ALL, shipments::add),
                         "%s is not there",
@@ -63,6 +67,14 @@ final class Comparison {
                 end.describe(-end.items().size(), follower::add);
             }
         }
+        for (Move move : part.blockages().isEmpty() ? List.<Move>of() : moves) {
+            Shipment shipment = requireNonNull(Stocks.export(part, List.of(move), Portion.ALL));
+            RecordReader.read(shipment.next(Integer.MAX_VALUE), effect -> {
+                if (effect instanceof Effect.Blockage) {
+                    follower.add(effect);
+                }
+            });
+        }
     }
 
     private void compare(List<Shipment> shipments) {
@@ -76,6 +88,7 @@ final class Comparison {
     /** A shipment has the outcomes of a port's clients side by side. Each client's keep their order, and so does all else. */
     private static Map<List<Integer>, List<Effect>> byClient(List<Effect> effects) {
         return effects.stream().collect(Collectors.groupingBy(effect -> switch (effect) {
+            case Effect.Blockage _ -> List.of(-1);
             case Effect.Use use -> List.of(use.end(), use.lane());
             case Effect.TakeSealed take -> List.of(take.end(), take.lane());
             case Effect.AppendOutcomes run -> List.of(run.end(), run.lane());

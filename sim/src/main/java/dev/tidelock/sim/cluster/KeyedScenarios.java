@@ -56,7 +56,7 @@ final class KeyedScenarios {
                     + " cancellablejoin<KEY, TIME, K>(in[1..2], out, late, k, x) cancellablejobs<KEY, TIME, 2, K>(a, work, r, o, o, k, y)"
                     + " filter<\"false\">(o, r) }");
 
-    /** No reader of this port comes at the end, so what lies before it must hold nothing up. */
+    /** No reader of this port comes at the end, so what lies before it must hold nothing up, unless a take that confirms has made it one of workers. */
     static final String UNREAD_PORT = "unread";
 
     /** From a jobs' {@code w} to its workers' port. */

@@ -507,8 +507,9 @@ public final class Simulation {
     private void drainKeyedBuffers() {
         world.confirmingThirds = 0;
         Predicate<Client> confirms = client -> world.confirmingClients.contains(client.name());
-        Predicate<Client> reads = client ->
-                client.port.operation() == Operation.TAKE && !client.port.name().equals(KeyedScenarios.UNREAD_PORT);
+        Predicate<Client> reads = client -> client.port.operation() == Operation.TAKE
+                && (!client.port.name().equals(KeyedScenarios.UNREAD_PORT)
+                        || world.confirmingPorts.contains(KeyedScenarios.UNREAD_PORT));
         long leastLeft = Long.MAX_VALUE;
         int fruitless = 0;
         for (long settled = -1, held; drains && (held = heldInKeyedBuffers()) > 0; ) {

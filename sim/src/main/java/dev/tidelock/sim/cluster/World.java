@@ -24,6 +24,9 @@ final class World {
     final Clock clock = new Clock();
     final Map<Integer, Shard> shards = new TreeMap<>();
     final List<Client> clients = new ArrayList<>();
+    /** Those at which a client that confirms has been. */
+    final Set<String> confirmingPorts = new HashSet<>();
+
     /** Those whose takes say {@code confirm}. */
     final Set<String> confirmingClients = new HashSet<>();
 
@@ -105,10 +108,10 @@ final class World {
         return Value.json(++items + padding);
     }
 
-    /** A take that confirms would make the unread port one of workers, for whom attempts wait. */
     String newClientName(String port) {
         String name = "client-" + ++names;
-        if (names % 3 < confirmingThirds && !port.equals(KeyedScenarios.UNREAD_PORT)) {
+        if (names % 3 < confirmingThirds) {
+            confirmingPorts.add(port);
             confirmingClients.add(name);
         }
         return name;

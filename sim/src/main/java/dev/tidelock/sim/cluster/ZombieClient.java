@@ -32,12 +32,10 @@ final class ZombieClient implements Caller {
         var opening = new Opening(generation != Opening.FIRST_GENERATION && client.random.nextBoolean(), generation);
         world.clock.after(
                 client.random.nextLong(LONGEST_SLEEP_NANOS),
-                () -> world.shardOf(port)
-                        .someLeader()
-                        .ifPresent(leader -> {
-                            zombieClient.metDeposedLeader = !leader.isInOffice();
-                            leader.input(engine -> engine.open(World.NAME, port, zombieClient.name, opening, zombieClient));
-                        }));
+                () -> world.shardOf(port).someLeader().ifPresent(leader -> {
+                    zombieClient.metDeposedLeader = !leader.isInOffice();
+                    leader.input(engine -> engine.open(World.NAME, port, zombieClient.name, opening, zombieClient));
+                }));
     }
 
     @Override

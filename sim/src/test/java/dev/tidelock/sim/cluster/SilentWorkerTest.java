@@ -3,9 +3,16 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Portion;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RecordReader;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +146,28 @@ class SilentWorkerTest {
 
         assertThat(attempts(worker)).containsExactly(1, 2, 3);
         assertThat(ticket(worker)).matches("\\d+-[0-7].*");
+    }
+
+    /** Release 0.6.0 reads the fifth mark, and would give the attempt again for free. */
+    @Test
+    void aWaitingFirstAttemptLooksCountedToAnEarlierRelease() {
+        Lockstep cluster = new Way("fifo<9>(w, work)", "work=0").deploy();
+        putJob(cluster, 100);
+
+        List<Effect> saved = new ArrayList<>();
+        Move whole = new Move(End.Kind.POP, "in->w", 0, 0, 1, 1);
+        Admin admin = cluster.host(0).engine.admin();
+        admin.export(
+                admin.report().getFirst().deployment(),
+                List.of(whole),
+                Portion.ALL,
+                shipment -> RecordReader.read(shipment.next(Integer.MAX_VALUE), saved::add));
+        cluster.run(10);
+
+        assertThat(saved)
+                .filteredOn(Effect.Row.class::isInstance)
+                .singleElement()
+                .satisfies(row -> assertThat(((Effect.Row) row).row().mark(4)).isZero());
     }
 
     @Test

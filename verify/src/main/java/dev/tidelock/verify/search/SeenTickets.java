@@ -130,14 +130,23 @@ final class SeenTickets implements KeyedModel.Tickets {
         BitSet reached = wiring.downstream(work, channel -> !(wiring.primitive(channel) instanceof Primitive.Jobs));
         return IntStream.range(0, wiring.channelCount())
                 .filter(channel -> IntStream.of(wiring.inputs(channel)).anyMatch(end -> reached.get(wiring.node(end))))
+                .filter(channel -> leadsToPort(wiring, channel))
                 .anyMatch(channel -> switch (wiring.primitive(channel)) {
-                    case Primitive.Lossy _,
-                            Primitive.Router _,
-                            Primitive.Mailbox _,
-                            Primitive.Log _,
-                            Primitive.Rules _ -> true;
+                    case Primitive.Lossy _, Primitive.Router _, Primitive.Mailbox _, Primitive.Log _ -> true;
+                    case Primitive.Rules rules -> rules.rules().size() > 1;
+
                     default -> false;
                 });
+    }
+
+    private static boolean leadsToPort(Wiring wiring, int channel) {
+        BitSet behind = new BitSet();
+        for (int output : wiring.outputs(channel)) {
+            behind.or(wiring.downstream(
+                    wiring.node(output), next -> !(wiring.primitive(next) instanceof Primitive.Jobs)));
+        }
+        return IntStream.range(0, wiring.portCount())
+                .anyMatch(port -> !wiring.isPut(port) && behind.get(wiring.portNode(port)));
     }
 
     /** Whether each step that gives out a job serves a take, or all jobs come in order to one port, which has shown every ticket that any has. */
