@@ -247,7 +247,12 @@ class Outages(Case):
         self.assertEqual(field("seq", [reader.call("take"), reader.call("take")]), [1, 2])
         port.redirects = True
         wait_until("it has another stream", lambda: len(port.openings) > 1)
-        self.assertEqual([each.completed_through for each in port.openings[:2]], [0, 2])
+        self.assertEqual([each.settled_through for each in port.openings[:2]], [0, 2])
+        self.assertEqual(reader.call("take", timeoutMs=5000)["outcome"], "refused")
+        port.redirects = True
+        wait_until("one names the refusal", lambda: port.openings[-1].settled_through == 3)
+        # A server of 0.6.0 would let a dead reader's takes get items.
+        self.assertFalse(any(each.stay for each in port.openings))
         for seq in 1, 2:
             reader.call("acknowledge", seq=seq)
 

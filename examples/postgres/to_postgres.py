@@ -14,6 +14,8 @@ def save(taken: tidelock.Outcome) -> None:
     """An outcome that was saved but not acknowledged comes again, with the same seq."""
     with database.transaction():
         advance = "UPDATE bridge SET seq = %(seq)s WHERE port = %(port)s AND seq < %(seq)s"
+        if not isinstance(taken, tidelock.Completed):
+            advance += " AND seq = %(seq)s - 1"  # A refusal may overtake items.
         is_new = database.execute(advance, {"seq": taken.seq, "port": port}).rowcount
         if is_new and isinstance(taken, tidelock.Completed):
             try:
@@ -47,6 +49,13 @@ with cluster.reader(port, "postgres", starting_at=saved + 1, keep_outcomes=True)
         if isinstance(outcome, tidelock.Completed):
             earlier.acknowledge(outcome)
 
-for taken in reader:
-    save(taken)
-    reader.acknowledge(taken)
+reader.take_ahead(64)
+while True:
+    save(taken := reader.take())
+    if isinstance(taken, tidelock.Completed):
+        reader.acknowledge(taken)
+    elif taken.reason.startswith("the filter failed"):
+        print(taken.reason, file=sys.stderr)
+    else:
+        sys.exit(f"a take was refused: {taken.reason}")
+    reader.take_ahead(1)

@@ -8,4 +8,4 @@ A model that tested 0.6.0 found it, with `manuals_reader_loses_after_restore`. T
 
 **Test.** The script runs both listings as they are printed. Its way `offset` had also passed on a warning in the manual, and no longer does.
 
-**Cost.** The listing does not start while a partition is down.
+**Cost.** A partition that is down delays the listing's start by the connect timeout. At first it stopped it, as it always had the example ledgers: a second model showed that with `down_partition_stops_manuals_reader`.

@@ -3,6 +3,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -32,9 +33,13 @@ public final class KeepLedger {
                 lastSeqs.put(Integer.parseInt(number[1]), Long.parseLong(number[0]));
             }
             lastSeqs.forEach((index, seq) -> {
-                if (seq >= reader.partition(index).nextSeqAtOpen()) {
-                    throw new IllegalStateException(
-                            args[1] + " is ahead of the cluster, whose numbers have begun anew: start a new ledger");
+                try {
+                    if (seq >= reader.partition(index).nextSeqAtOpen()) {
+                        throw new IllegalStateException(
+                                args[1] + " is ahead of the cluster, whose numbers have begun anew: start a new ledger");
+                    }
+                } catch (TidelockException down) {
+                    // The check of each item below will do.
                 }
             });
 

@@ -2,6 +2,7 @@
 
 import os
 import sys
+from contextlib import suppress
 
 import tidelock
 
@@ -18,8 +19,10 @@ with open(path, "a+b") as ledger, tidelock.connect() as cluster:
     last_seqs = {int(index or 0): int(seq) for seq, _, index in numbers}
 
     reader = cluster.reader(port, "ledger")
-    if any(seq >= reader.partition(index).next_seq_at_open for index, seq in last_seqs.items()):
-        sys.exit(f"{path} is ahead of the cluster, whose numbers have begun anew: start a new ledger")
+    for index, seq in last_seqs.items():
+        with suppress(tidelock.TidelockError):  # That partition is down. The check of each item below will do.
+            if seq >= reader.partition(index).next_seq_at_open:
+                sys.exit(f"{path} is ahead of the cluster, whose numbers have begun anew: start a new ledger")
     while True:
         if not isinstance(taken := reader.take(), tidelock.Completed):
             print(taken.reason, file=sys.stderr)  # A subscriber's filter has failed on an item, say.

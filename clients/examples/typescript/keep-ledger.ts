@@ -17,7 +17,9 @@ const lastSeqs = new Map(lines.map((line) => [Number(/^\d+@(\d+)/.exec(line)?.[1
 
 const reader = await connect().reader(port, { client: "ledger" });
 for (const [index, seq] of lastSeqs) {
-  if (seq >= (await reader.partition(index)).nextSeqAtOpen) {
+  // If that partition is down, the check of each item below will do.
+  const partition = await reader.partition(index).catch(() => undefined);
+  if (partition && seq >= partition.nextSeqAtOpen) {
     throw new Error(`${path} is ahead of the cluster, whose numbers have begun anew: start a new ledger`);
   }
 }

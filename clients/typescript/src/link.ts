@@ -135,8 +135,8 @@ export class Link {
   #feed: Feed | undefined;
   #copies: string[] = [];
   #lostLeader = "";
-  /** The highest seq that the session has heard complete. */
-  #completedThrough = 0;
+  /** The highest seq that the session has heard completed or refused. */
+  #settledThrough = 0;
   #standbyInTicks = STANDBY_TICKS;
   #outcomes = 0;
   #everOpened = false;
@@ -185,7 +185,7 @@ export class Link {
 
   /** The end of any later stream withdraws its requests, unless an earlier one has made them stay. */
   leave(): void {
-    this.#open = { ...this.#open, reconnects: false, stay: false };
+    this.#open = { ...this.#open, reconnects: false, stay: false, awaitAfterClose: false };
   }
 
   /** Ends all that was sent so far, even what is still on its way. */
@@ -218,9 +218,9 @@ export class Link {
     return this.#trouble.wordsOr(`${stream.address} ${silent ? "is silent" : "has not settled it"}`);
   }
 
-  /** Each later stream has the port check that it still has that step. */
-  completed(seq: number): void {
-    this.#completedThrough = Math.max(this.#completedThrough, seq);
+  /** Each later stream has the port check that it still has that outcome. */
+  settled(seq: number): void {
+    this.#settledThrough = Math.max(this.#settledThrough, seq);
   }
 
   /** Whether a leader has its stream, and has been heard of late. */
@@ -385,7 +385,7 @@ export class Link {
         ...this.#open,
         lostLeader: this.#lostLeader,
         unreachableLeader,
-        completedThrough: this.#completedThrough,
+        settledThrough: this.#settledThrough,
       },
     });
   }

@@ -107,8 +107,12 @@ export class Session implements Listener {
     const open = { port, client, resume, ephemeral, confirm, acceptsFeeds, near, partitionEpoch, ...direction };
     const subscription = { throwaway: settings.forgetOnClose && !(puts || resume), seek: settings.seek ?? null };
     const replays = puts && settings.replaysAt(port);
-    const stay = settings.isNamed || subscription.throwaway;
-    this.#link = new Link(servers, { ...open, ...subscription, stay, replays, renumber: settings.renumbers }, this);
+    const waiting = { stay: settings.isNamed, awaitAfterClose: subscription.throwaway };
+    this.#link = new Link(
+      servers,
+      { ...open, ...subscription, ...waiting, replays, renumber: settings.renumbers },
+      this,
+    );
     this.#link.askNext();
   }
 
@@ -330,12 +334,13 @@ export class Session implements Listener {
     const earlierGap = this.#answers.gapError;
     for (const run of response.completed) {
       const lastSeq = toNumber(run.firstSeq) + (run.steps?.length ?? 0) - 1;
-      this.#link.completed(lastSeq);
+      this.#link.settled(lastSeq);
       if (this.#puts) this.#pacer.completed(lastSeq, response.requestGapMs, performance.now());
       this.#done.bytesTaken += this.#answers.completed(run);
       this.#backOffTicks = 0;
     }
     for (const answer of response.notCompleted) {
+      if (typeof answer.refused === "string") this.#link.settled(toNumber(answer.seq));
       if (this.#answers.notCompleted(answer, performance.now()) && this.#ticks >= this.#backOffUntil) {
         this.#backOffTicks = Math.min(MAX_BACK_OFF_TICKS, this.#backOffTicks * 2 + 1);
         this.#backOffUntil = this.#ticks + this.#backOffTicks;

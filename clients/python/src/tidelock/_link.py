@@ -136,7 +136,7 @@ class Link:
 
     def leave(self) -> None:
         """The end of any later stream withdraws its requests, unless an earlier one has made them stay."""
-        self._opening.reconnects = self._opening.stay = False
+        self._opening.reconnects = self._opening.stay = self._opening.await_after_close = False
 
     def withdraw(self) -> None:
         """Ends all that was sent so far, even what is still on its way."""
@@ -154,9 +154,9 @@ class Link:
         silent = min(stream.quiet_ticks, stream.still_ticks) >= _SUSPECT_TICKS
         return self._trouble.words_or(f"{stream.address} {'is silent' if silent else 'has not settled it'}")
 
-    def completed(self, seq: int) -> None:
-        """Each later stream has the port check that it still has that step."""
-        self._opening.completed_through = max(self._opening.completed_through, seq)
+    def settled(self, seq: int) -> None:
+        """Each later stream has the port check that it still has that outcome."""
+        self._opening.settled_through = max(self._opening.settled_through, seq)
 
     def is_answering(self) -> bool:
         """Whether a leader has its stream, and has been heard of late."""

@@ -85,11 +85,11 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "completed_through", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "renumber", "replays", "resume", "seek", "session", "stay", "throwaway", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "await_after_close", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "partition_epoch", "port", "protocol", "reconnects", "renumber", "replays", "resume", "seek", "session", "settled_through", "stay", "throwaway", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
+    AWAIT_AFTER_CLOSE_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
-    COMPLETED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     CONFIRM_FIELD_NUMBER: _ClassVar[int]
     EPHEMERAL_FIELD_NUMBER: _ClassVar[int]
     FEED_FIELD_NUMBER: _ClassVar[int]
@@ -107,14 +107,15 @@ class Open(_message.Message):
     RESUME_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
+    SETTLED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     STAY_FIELD_NUMBER: _ClassVar[int]
     THROWAWAY_FIELD_NUMBER: _ClassVar[int]
     UNREACHABLE_LEADER_FIELD_NUMBER: _ClassVar[int]
     WITHDRAW_FIELD_NUMBER: _ClassVar[int]
     accepts_feeds: bool
+    await_after_close: bool
     client: str
     cluster: str
-    completed_through: int
     confirm: bool
     ephemeral: bool
     feed: Feed
@@ -132,11 +133,12 @@ class Open(_message.Message):
     resume: bool
     seek: Seek
     session: int
+    settled_through: int
     stay: bool
     throwaway: bool
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ..., renumber: bool = ..., completed_through: _Optional[int] = ..., replays: bool = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ..., partition_epoch: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., throwaway: bool = ..., renumber: bool = ..., settled_through: _Optional[int] = ..., replays: bool = ..., await_after_close: bool = ...) -> None: ...
 
 class Opened(_message.Message):
     __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "is_stranger", "leader", "next_seq", "numbering", "offset", "others_silent", "relayed", "saved_through", "saves_requests", "subscribed_at", "subscribes", "withdrawn"]

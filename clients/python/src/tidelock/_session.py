@@ -131,11 +131,11 @@ class Session:
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
         opening.partition_epoch = partition_epoch
-        opening.stay = options.is_named or (options.forget_on_close and not puts)
+        opening.stay = options.is_named
         opening.replays = puts and options.replays_at(port)
         opening.renumber = options.renumbers
         opening.confirm = options.ephemeral and not puts
-        opening.throwaway = options.forget_on_close and not (puts or options.resume)
+        opening.throwaway = opening.await_after_close = options.forget_on_close and not (puts or options.resume)
         if options.seek is not None:
             opening.seek.CopyFrom(options.seek)
         if options.resume:
@@ -501,12 +501,14 @@ class Session:
     def _apply(self, response: wire.Response) -> None:
         now, gap_error = time.monotonic(), self.answers.gap_error
         for run in response.completed:
-            self._link.completed(last_seq := run.first_seq + len(run.steps) - 1)
+            self._link.settled(last_seq := run.first_seq + len(run.steps) - 1)
             if self._puts:
                 self._pacer.completed(last_seq, response.request_gap_ms, now)
             self._done.bytes_taken += self.answers.completed(run)
             self._back_off_ticks = 0
         for answer in response.not_completed:
+            if answer.HasField("refused"):
+                self._link.settled(answer.seq)
             if self.answers.not_completed(answer, now) and self._ticks >= self._back_off_until:
                 self._back_off_ticks = min(_MAX_BACK_OFF_TICKS, self._back_off_ticks * 2 + 1)
                 self._back_off_until = self._ticks + self._back_off_ticks

@@ -103,8 +103,8 @@ final class Link {
 
     private final Servers servers;
     private final Listener listener;
-    /** The highest seq that the session has heard complete. */
-    private long completedThrough;
+    /** The highest seq that the session has heard completed or refused. */
+    private long heardThrough;
 
     private final Trouble trouble;
     private final Detour detour;
@@ -192,7 +192,11 @@ final class Link {
 
     /** The end of any later stream withdraws its requests, unless an earlier one has made them stay. */
     void leave() {
-        open = open.toBuilder().setReconnects(false).setStay(false).build();
+        open = open.toBuilder()
+                .setReconnects(false)
+                .setStay(false)
+                .setAwaitAfterClose(false)
+                .build();
     }
 
     /** Ends all that was sent so far, even what is still on its way. */
@@ -212,9 +216,9 @@ final class Link {
         return current != null && current.call.isReady();
     }
 
-    /** Each later stream has the port check that it still has that step. */
-    void completed(long seq) {
-        completedThrough = Math.max(completedThrough, seq);
+    /** Each later stream has the port check that it still has that outcome. */
+    void settled(long seq) {
+        heardThrough = Math.max(heardThrough, seq);
     }
 
     /** Whether a leader has its stream, and has been heard of late. */
@@ -540,7 +544,7 @@ final class Link {
                     .setOpen(open.toBuilder()
                             .setLostLeader(lostLeader)
                             .setUnreachableLeader(unreachable)
-                            .setCompletedThrough(completedThrough))
+                            .setSettledThrough(heardThrough))
                     .build());
         }
 

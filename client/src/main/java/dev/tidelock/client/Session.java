@@ -143,7 +143,8 @@ final class Session implements Link.Listener {
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
-                .setStay(options.stays() && !(puts && options.forgetOnClose()))
+                .setStay(options.stays())
+                .setAwaitAfterClose(!puts && options.isNameless())
                 .setEphemeral(options.expires())
                 .setThrowaway(!puts && options.forgetOnClose())
                 .setConfirm(!puts && options.confirms())
@@ -478,10 +479,13 @@ final class Session implements Link.Listener {
         long waitedNanos = nowNanos - window.slot(window.first()).sentNanos;
         for (Completed run : response.getCompletedList()) {
             done.took(answers.completed(run));
-            link.completed(run.getFirstSeq() + run.getStepsCount() - 1);
+            link.settled(run.getFirstSeq() + run.getStepsCount() - 1);
             backOffTicks = 0;
         }
         for (NotCompleted answer : response.getNotCompletedList()) {
+            if (answer.hasRefused()) {
+                link.settled(answer.getSeq());
+            }
             if (answers.notCompleted(answer, nowNanos) && ticker.ticks() >= backOffUntilTick) {
                 backOffTicks = Math.min(MAX_BACK_OFF_TICKS, backOffTicks * 2 + 1);
                 backOffUntilTick = ticker.ticks() + backOffTicks;

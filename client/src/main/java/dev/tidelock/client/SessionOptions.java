@@ -35,7 +35,8 @@ public record SessionOptions(
     /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
     public static final int KEPT_OUTCOMES = 2 * MAX_WINDOW;
 
-    private static final String EPHEMERAL_PREFIX = "tmp-ephemeral-";
+    private static final String RANDOM_PREFIX = "tmp-";
+    private static final String EPHEMERAL_PREFIX = RANDOM_PREFIX + "ephemeral-";
 
     public SessionOptions {
         if (client.isEmpty()) {
@@ -79,7 +80,7 @@ public record SessionOptions(
 
     /** A random name for each session, which is erased when the session closes. */
     public static SessionOptions throwaway() {
-        return new SessionOptions(randomName(), true, 1, MAX_WINDOW, false, true).staying(true);
+        return new SessionOptions(randomName(), true, 1, MAX_WINDOW, false, true);
     }
 
     /** A name that has never been used and never will be again. It is erased when the session closes. */
@@ -121,9 +122,8 @@ public record SessionOptions(
     }
 
     /**
-     * Whether saved requests wait on when the connection closes, as it does when a proxy ends it or the process dies. They do by
-     * default, and closing the session withdraws them either way. Nobody would get a dead throwaway name's outcomes. So its puts never
-     * stay, and in place of its takes the port only keeps steps from passing it over.
+     * Whether saved requests wait on when the connection closes, as it does when a proxy ends it or the process dies. They do for a
+     * {@linkplain #named named} client, and closing the session withdraws them either way.
      */
     public SessionOptions staying(boolean stays) {
         return new SessionOptions(
@@ -165,6 +165,11 @@ public record SessionOptions(
                 client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays, partitions, ahead);
     }
 
+    /** Whether the library has drawn the name, so that nobody will come back under it. */
+    boolean isNameless() {
+        return forgetOnClose && client.startsWith(RANDOM_PREFIX);
+    }
+
     /** Whether opening ends the name's other sessions. */
     boolean resumes() {
         return !forgetOnClose && !shared;
@@ -181,7 +186,6 @@ public record SessionOptions(
     /** A worker's name, which the cluster erases by itself once the session is gone. */
     static SessionOptions ephemeral() {
         return new SessionOptions(EPHEMERAL_PREFIX + UUID.randomUUID(), true, 1, MAX_WINDOW, false, false, true)
-                .staying(true)
                 .confirming();
     }
 
@@ -208,6 +212,6 @@ public record SessionOptions(
     }
 
     private static String randomName() {
-        return "tmp-" + UUID.randomUUID();
+        return RANDOM_PREFIX + UUID.randomUUID();
     }
 }

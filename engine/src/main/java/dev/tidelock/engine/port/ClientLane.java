@@ -422,8 +422,8 @@ public final class ClientLane extends Lane {
         } else if (seq >= position()) {
             session.failAndDetach(
                     Problem.CONFLICT,
-                    "the client has heard seq " + seq + " complete, but the port has lost all from seq " + position()
-                            + " on, as after `recover`. Open the name again");
+                    "the client has heard the outcome of seq " + seq + ", but the port has lost all from seq "
+                            + position() + " on, as after `recover`. Open the name again");
         }
     }
 

@@ -134,7 +134,9 @@ public final class ShardSession {
                                 .openClosed(
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
         if (client.open().getStay()) {
-            tell(stream && client.open().getThrowaway() ? Session::awaitAfterClose : Session::stay);
+            tell(Session::stay);
+        } else if (stream && client.open().getAwaitAfterClose()) {
+            tell(Session::awaitAfterClose);
         }
         if (client.open().getThrowaway()) {
             tell(Session::markThrowaway);
@@ -142,9 +144,9 @@ public final class ShardSession {
         if (client.open().getConfirm()) {
             tell(Session::confirmRetries);
         }
-        long completed = client.open().getCompletedThrough();
-        if (completed > 0) {
-            tell(open -> open.requireSettled(completed));
+        long settled = client.open().getSettledThrough();
+        if (settled > 0) {
+            tell(open -> open.requireSettled(settled));
         }
     }
 
