@@ -15,7 +15,7 @@ from harness.cluster import Cluster, Verdict, options, require, run, until
 from harness.partitions import PARTITIONS, key_of
 
 sys.path.insert(0, "clients/python/src")
-import tidelock  # noqa: E402
+import tidelock  # type: ignore[import]  # noqa: E402
 
 WORKER = """
 import os, sys, time, tidelock

@@ -13,7 +13,7 @@ from harness.cluster import QUEUE, Verdict, background, options, require, run, s
 from harness.servers_by_hand import ByHand
 
 sys.path.insert(0, "clients/python/src")
-import tidelock  # noqa: E402
+import tidelock  # type: ignore[import]  # noqa: E402
 
 SEEDS = [0, 1, 2]
 

@@ -13,7 +13,7 @@ from harness.cluster import QUEUE, Verdict, background, options, require, run, s
 from harness.servers_by_hand import ByHand
 
 sys.path.insert(0, "clients/python/src")
-import tidelock  # noqa: E402
+import tidelock  # type: ignore[import]  # noqa: E402
 
 SEEDS = [0, 1, 2]
 
@@ -27,12 +27,15 @@ def case() -> Verdict:
         c.deploy("q", QUEUE)
         with tidelock.connect(",".join(server.address for server in c.servers)) as cluster:
             reader = cluster.reader("q/out", "audit" if chosen.way == "named" else None)
-            items = iter(reader)
+
+            def take(timeout: float | None = None) -> object:
+                return next(reader) if chosen.way == "loop" else reader.take(timeout)
+
             for item in range(1, 7):
                 if item == 4 and not chosen.control:
                     c.stop(2)
                 c.put("q/in", "before", item, item).check()
-                taken = next(items) if chosen.way == "loop" else reader.take(30)
+                taken = take(30)
                 require(isinstance(taken, tidelock.Completed), taken)
             time.sleep(2)
             for server in [0, 1] + [2] * chosen.control:
@@ -41,7 +44,7 @@ def case() -> Verdict:
             require(until(lambda: "shards" in c.status(2), 60), "s3 did not start")
             say(c.cli("recover", "--all", "--yes").check().text)
             c.put("q/in", "after", 1, "new", via=2).check()
-            answer = background(lambda: next(items) if chosen.way == "loop" else reader.take())
+            answer = background(take)
             ended = until(answer.done, 40)
             say("why:", c.cli("why", "q/out").text)
             figure = repr(answer.exception() or answer.result()) if ended else "nothing in 40 s, and no error"
