@@ -55,6 +55,7 @@ public final class JointStart {
             if (refusal != null) {
                 throw refusal;
             }
+            legacyOf(name).requireNoSecondCopy(name, catalog.level());
             legacyOf(name).requireFit(name, definition);
             // A shard that is yet to be made cannot be asked.
             if (definition.plan().parts().stream()

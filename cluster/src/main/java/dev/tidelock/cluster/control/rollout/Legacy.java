@@ -111,6 +111,26 @@ public final class Legacy {
                 .toList();
     }
 
+    /** Before level 4 a twin's ports cannot be marked as handed on, so a take that they keep would be kept twice. */
+    void requireNoSecondCopy(String name, int level) {
+        List<String> kept = keeping(Found.stocks(stocks).stream()
+                .filter(port -> isTakePort(port) && portsOfTwin.contains(port.name()))
+                .toList());
+        if (level < Levels.FOURTH && !kept.isEmpty()) {
+            throw Refusals.of(
+                    name + " would inherit takes for which no client has said done",
+                    kept,
+                    "`collect` them, or first run `tidelock upgrade --finish`");
+        }
+    }
+
+    private static List<String> keeping(List<Stock> ports) {
+        return ports.stream()
+                .filter(port -> port.items() > 0)
+                .map(port -> "port " + port.name() + " keeps " + Difference.items(port.items()))
+                .toList();
+    }
+
     /** Null if it can have its twin's take ports. */
     @Nullable
     ClusterException whyNotFromTwin(String name, int level) {
@@ -120,10 +140,7 @@ public final class Legacy {
                     portsOfTwin.stream().sorted().map(port -> "port " + port).toList(),
                     "bring all servers to this release, and run `tidelock upgrade --finish`");
         }
-        List<String> kept = replaced.stream()
-                .filter(port -> port.items() > 0)
-                .map(port -> "port " + port.name() + " keeps " + Difference.items(port.items()))
-                .toList();
+        List<String> kept = keeping(replaced);
         if (!kept.isEmpty()) {
             return Refusals.of(
                     name + " has takes from an earlier division, for which no client has said done",

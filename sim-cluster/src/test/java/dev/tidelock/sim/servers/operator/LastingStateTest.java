@@ -128,6 +128,10 @@ class LastingStateTest {
     }
 
     private static void cross(Holder holder, Fill fill) {
+        if (fill == Fill.ON_DISK && (holder == Holder.BAG || holder == Holder.POOL)) {
+            // Their items never leave the heap.
+            return;
+        }
         var shapes =
                 new Shapes(holder.compile("out", false), holder.compile("out", true), holder.compile("other", false));
         ClusterSimulation.prepare();
@@ -375,6 +379,7 @@ class LastingStateTest {
                 var puts = Puts.newBuilder().setFirstSeq(seq++).addValues(ByteString.copyFromUtf8(item));
                 assertThat(send(Request.newBuilder().setOpen(open).addPuts(puts))
                                 .getCompletedCount())
+                        .as("put %s at a %s that is %s", number, holder, fill)
                         .isOne();
             }
 
