@@ -6,6 +6,6 @@
 
 **Fix.** A leader joins four or more blocks of about one size, as far as they are due together (`Joiner`). That also mends what 0.6.0 has cut up. Under 4 KiB of steps stay in memory.
 
-**Test.** `HistoryTimesTest`, and `faults/isolation/tiny_history_blocks_stop_puts.py`.
+**Test.** `HistoryTimesTest`, `faults/isolation/tiny_history_blocks_stop_puts.py` and `faults/saved/joined_blocks_keep_history.py`.
 
 **Cost.** A step of a tiny block is logged and written again, up to four times. Joining has a new format, so it waits for level 4.
