@@ -8,7 +8,6 @@ A worker that confirms gets the attempt, and dies without a report. The job must
 from pathlib import Path
 
 from harness import cluster as library
-from harness.backups import SEEDS
 from harness.cluster import Verdict, options, require, run, say, until
 from harness.mixed import THIS, Mixed
 

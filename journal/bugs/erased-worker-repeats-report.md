@@ -21,4 +21,4 @@ A review of the journal showed what 256 cost: when a site with more workers was 
 shard's memory and 65,536 to a port, and a change passes them on. The test is `ErasedWorkersTest`.
 
 That still forgot a worker among tens of thousands of others, or after an hour of a longer lease on another shard. Its finished job then ran again. 0.6.0 called this a proven limit, but a model that
-reviewed it noted that other names are kept on disk. So in those two cases a worker now gets a row among the port's retired names. That costs under 100 bytes of disk for each killed worker, until `undeploy --forget`.
+reviewed it noted that other names are kept on disk. So from level 4 on, in those two cases a worker now gets a row among the port's retired names. That costs under 100 bytes of disk for each killed worker, until `undeploy --forget`.

@@ -18,6 +18,9 @@ final class ErasedWorkers {
     /** The buffer may have had a longer lease before a change. */
     private static final long LEAST_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+    /** Below this level of formats, a leader may not look for a worker in the archive. */
+    private static final int ARCHIVE_LEVEL = 4;
+
     private final PortEnd port;
     private final LivePart part;
     private final StoredGenerations stored;
@@ -36,7 +39,7 @@ final class ErasedWorkers {
 
     /** To be called once its lane has gone. */
     void add(String client, long generation, long nextSeq) {
-        if (Retirement.isOn(part) && !(knowsLease() && hasRoom())) {
+        if (mayArchive() && !(knowsLease() && hasRoom())) {
             port.retirement().archive.add(client, nextSeq - 1, erasureOf(generation), 0, false);
         } else {
             keep(Generations.key(client, generation), nextSeq);
@@ -70,6 +73,10 @@ final class ErasedWorkers {
                                 && requireNonNull(end.store.keyed()).definition instanceof Primitive.Jobs);
     }
 
+    private boolean mayArchive() {
+        return part.context.host.level() >= ARCHIVE_LEVEL;
+    }
+
     private boolean hasRoom() {
         return stored.expiries() < StoredGenerations.ASSURED_EXPIRIES
                 || (stored.expiries() < StoredGenerations.MOST_EXPIRIES && part.budget.hasRoomForErasedWorker());
@@ -79,7 +86,7 @@ final class ErasedWorkers {
         int before = stored.expiries();
         write(new Effect.Expiry(port.store.index(), key, nextSeq));
         recent++;
-        if (!Retirement.isOn(part) && !part.budget.hasRoomForErasedWorker()) {
+        if (!mayArchive() && !part.budget.hasRoomForErasedWorker()) {
             keepLatest(before);
         }
         beginPeriod();
