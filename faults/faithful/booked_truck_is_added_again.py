@@ -22,7 +22,8 @@ def case() -> Verdict:
             firm, visit = f"firm-{number}", f"V{number}"
             c.put("release/customs", "customs", number, {"firm": firm, "visit": visit}).check()
             c.put("release/ask", firm, 1, {"visit": visit, "terminal": "north", "tonnes": 12}).check()
-            return c.take("release/work", "mover", number, timeoutMs=3000).value
+            job: Json | None = c.take("release/work", "mover", number, timeoutMs=3000).value
+            return job
 
         times = "--param", "deadline=4h", "--param", "lease=10m"
         c.cli("deploy", "examples/release/release.treo", *times).check()
