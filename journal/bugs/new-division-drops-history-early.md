@@ -5,4 +5,4 @@
 - **Cause.** An heir keeps the steps of a part that has ended no longer than that part does, and only former partitions were told the new time.
 - **Fix.** The ended part gets the new time before it hands its steps on.
 - **Cost.** One more commit in such a deploy.
-- **Test.** The script.
+- **Test.** `DivisionTest`.

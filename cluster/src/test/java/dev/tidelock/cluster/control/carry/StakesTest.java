@@ -8,7 +8,9 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.Stake;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.PlacementRule;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,28 @@ class StakesTest {
         assertThat(change(loop, loop.replace(">=", ">"), stock(pool, 1, List.of()))
                         .losses())
                 .isEmpty();
+    }
+
+    @Test
+    void aHistoryThatMustMoveDoesNotGoToASingleSite() {
+        Definition planned = Bequest.define(
+                "main(in, out) { fifo<9>(in, out) }",
+                new PlacementRule("in", "a", null, false),
+                new PlacementRule("out", "b", null, false));
+        int lone = planned.plan().parts().getFirst().shard();
+        int durable = planned.plan().parts().getLast().shard();
+        var after = new Definition(
+                planned.connector(),
+                List.of(new PlacementRule("in", "a", "site", false)),
+                planned.plan().endingWith(Set.of(lone)));
+
+        for (int gone : List.of(100, 101)) {
+            var history = new Found(gone, new Stock(End.Kind.TAKE, Stock.HISTORY, 0, 1, 0));
+            var consignments = new Consignments(Heirs.NONE, List.of(history), after);
+
+            assertThat(consignments.to(lone)).isEmpty();
+            assertThat(consignments.to(durable)).hasSize(1);
+        }
     }
 
     private static List<Heirs.Share> sources(Inheritance change, String buffer) {
