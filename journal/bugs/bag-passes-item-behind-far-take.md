@@ -8,3 +8,6 @@ A step that gives any but a rack's oldest item now waits while one of its region
 `RackTest` and `bag_passes_item_behind_far_take` show it.
 
 A model that tested the fix found that it missed a full `join`, whose input looks ready. That counts now too (`bag_passes_item_at_full_join`).
+
+Another found that it left out a second bag, whose input is decided from afar. That may lack the right item whatever it holds, and a stream keeps it in doubt for ever.
+So `RackDoubts` waits only for the puts that were under way when the step was found (`bag_passes_item_behind_far_put_to_bag`). Beside such a stream, each step that passes an item over costs a decision's way.

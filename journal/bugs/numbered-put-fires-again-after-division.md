@@ -9,3 +9,5 @@ A model found it while it tried a tester's lead, which was that the advised repe
 **Test.** `test_a_numbered_put_does_not_fire_again_in_another_division`, on real servers.
 
 **Cost.** Once a connector has been divided anew, such an opening asks every partition, and fails while one is down. Naming the partition avoids that.
+
+**Area:** exactly_once

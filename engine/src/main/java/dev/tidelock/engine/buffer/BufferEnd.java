@@ -324,7 +324,12 @@ public final class BufferEnd extends OwnEnd {
     public boolean mayHaveUnseen(long ticket) {
         return (awaitsItems() && mayLack())
                 || (half != null && !hasSupply() && (doubtsCredit() || half.questions.mayLackSince(ticket)))
-                || (mayLack() && Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket)));
+                || (mayLack() && mayHaveBeenChangedBy(ticket));
+    }
+
+    @Override
+    public boolean mayHaveBeenChangedBy(long ticket) {
+        return Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket));
     }
 
     @Override
@@ -335,8 +340,8 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isLackInDoubt() {
-        boolean lacks = !hasSupply() || (coupling != null && isJoinInput() && coupling.isScarce());
-        return lacks && !definition.isRack() && isAffectedFromAfar();
+        boolean lacks = mayLack() || (coupling != null && isJoinInput() && coupling.isScarce());
+        return lacks && isAffectedFromAfar();
     }
 
     /** See {@link FarUses}. */

@@ -361,7 +361,12 @@ public abstract class LiveEnd {
     /** While this is set, no step of another region changes what the end has. */
     public void holdStill(boolean still) {}
 
-    /** Whether it has no item or place, but may have got one by a step that another shard has already answered. */
+    /** Whether another shard may have decided, by that ticket, a step that changes what it has. */
+    public boolean mayHaveBeenChangedBy(long ticket) {
+        return false;
+    }
+
+    /** Whether it lacks an item or a place, but may have got one by a step that another shard has already answered. */
     public boolean isLackInDoubt() {
         return false;
     }

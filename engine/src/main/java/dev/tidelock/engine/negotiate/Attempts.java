@@ -1,12 +1,10 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.match.Rack;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.RackLane;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +28,7 @@ final class Attempts {
     private final View view;
     private final AbsentRivals absentRivals;
     private final Lender lender;
+    private final RackDoubts rackDoubts;
 
     /** Null in a tree. */
     private final @Nullable Bidder bidder;
@@ -66,6 +65,7 @@ final class Attempts {
         this.lender = lender;
         this.absentRivals = absentRivals;
         this.view = view;
+        rackDoubts = new RackDoubts(view);
     }
 
     boolean hides(int end) {
@@ -148,6 +148,7 @@ final class Attempts {
         exhausted = !awaitsSearch && !outdated;
         if (exhausted) {
             attempted.and(found);
+            rackDoubts.retain(withheld::get);
             view.waits.noteNoStep();
         }
         buffers.release(end -> !isAttempted(end.viewIndex));
@@ -233,26 +234,15 @@ final class Attempts {
         return true;
     }
 
-    /** A rack passes over an item only if it cannot flow, which no buffer in doubt shows. The rack is then out of the search until there is news. */
+    /** A rack whose step must wait is out of the search until there is news. */
     private boolean awaitsDoubt(Step step) {
-        List<LiveEnd> inDoubt =
-                view.bufferEnds.stream().filter(LiveEnd::isLackInDoubt).toList();
-        if (inDoubt.isEmpty()) {
-            return false;
-        }
-        int[] passing = uses(step).filter(end -> passesItemOver(step, end)).toArray();
-        if (passing.length > 0) {
-            IntStream.of(passing).forEach(withheld::set);
+        List<LiveEnd> awaited = rackDoubts.awaitedBy(step);
+        if (!awaited.isEmpty()) {
+            IntStream.of(rackDoubts.passingEnds(step)).forEach(withheld::set);
             ask(step);
-            inDoubt.forEach(end -> note(end.viewIndex));
+            awaited.forEach(end -> note(end.viewIndex));
         }
-        return passing.length > 0;
-    }
-
-    private boolean passesItemOver(Step step, int end) {
-        RackLane rack = view.end(end).rackLane();
-        Rack.Held pick = step.pick(end);
-        return rack != null && pick != null && !rack.isOldest(pick);
+        return !awaited.isEmpty();
     }
 
     /** Notes what the step is to ask for. Returns false if it is outranked, and those ends are then out of the search. */

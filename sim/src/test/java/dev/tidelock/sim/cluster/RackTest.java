@@ -112,6 +112,31 @@ final class RackTest {
     }
 
     @Test
+    void aBagPassesAnItemOverBesideAStreamOfFarPutsIntoAnother() {
+        Lockstep cluster = new Lockstep("""
+                (request, crane, far, gate, audit, out) {
+                  bag<9>(request, ask) pool<"value", "true", 9>(crane, never, ask, got)
+                  sync(far, t) sync(gate, t) fifo<999>(t, audit) bag<999>(t, truck)
+                  filter<"value > 0">(ask, needy) filter<"value > 0">(truck, fit) syncdrain(truck, fit) syncdrain(needy, truck)
+                  sync(needy, y) filter<"value == 0">(ask, y) fifo<9>(y, out) syncdrain(ask, y)
+                }""", "request=0 crane=0 ask=0 truck=0 out=0 far=1 gate=1 t=1 audit=1");
+        cluster.spread(40);
+        Service far = cluster.open("far");
+        Service cranes = cluster.open("crane");
+        Service out = cluster.open("out");
+        cluster.open("request").putAll(List.of(item(1), item(0)));
+        out.takeAll(2);
+        for (int wreck = 0; wreck < 100; wreck++) {
+            far.put(item(0));
+            if (wreck == 50) {
+                cranes.put(item(7));
+            }
+            cluster.run(10);
+        }
+        assertThat(out.taken).containsExactly(item(0));
+    }
+
+    @Test
     void aLongSearchGivesNoYoungerItemOnceAnOlderOneCanFlow() {
         Lockstep cluster = new Lockstep("""
                 (request, berth, truck, booked) {
