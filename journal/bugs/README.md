@@ -36,6 +36,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A crashed copy with no witness waited for the third](restart-while-site-is-cut.md) | open | progress |
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
+| [A queue behind a `lossy` with `durability: site` lies at that site](queue-behind-lossy-lies-at-one-site.md) | open | saved |
 | [A closed put fired after an outage](closed-put-fires-after-outage.md) | limit | delayed_or_refused |
 | [Two pages differed on whether a client's death withdraws its request](death-during-failover.md) | limit | delayed_or_refused |
 | [An erased worker put a report twice](erased-worker-repeats-report.md) | limit | exactly_once |
@@ -59,6 +60,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A job fails in its workers' fifo, since an audit's copy is read](audit-fails-job-of-late-workers.md) | fixed | clients |
 | [Bad result fails other jobs](bad-result-fails-other-jobs.md) | fixed | clients |
 | [Busy handlers lost their leases](busy-handlers-lose-leases.md) | fixed | clients |
+| [Behind a partitioned `lossy`, a busy worker holds a job while another worker is idle](busy-worker-keeps-job-from-idle-one.md) | fixed | clients |
 | [A call got another call's reply](call-gets-another-reply.md) | fixed | clients |
 | [A Java opening that was called off erased the next attempt](called-off-opening-erases-retry.md) | fixed | clients |
 | [A caller never got the reply that a service had put](caller-misses-reply-in-other-partition.md) | fixed | clients |
@@ -220,6 +222,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A request that the network held acts after `resume` or `forget`](network-holds-request.md) | fixed | exactly_once |
 | [A new cluster erased the note of a `take` at servers of 0.2.0](new-cluster-erases-old-note.md) | fixed | exactly_once |
 | [`take` skipped a new cluster's items](note-drops-new-items.md) | fixed | exactly_once |
+| [A numbered put fires again after a new division](numbered-put-fires-again-after-division.md) | fixed | exactly_once |
 | [Numbered takes released items that they had not written](numbered-takes-are-released.md) | fixed | exactly_once |
 | [A run at another cluster erased the note of `take`](other-cluster-erases-note.md) | fixed | exactly_once |
 | [A printed repeat had another value than its put](printed-repeat-alters-value.md) | fixed | exactly_once |
@@ -700,6 +703,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A token that two servers of three had revoked still worked](revoked-token-works-at-one-server.md) | fixed | security |
 | [A token for one port saw other tenants' buffers](tenant-sees-other-tenants.md) | fixed | security |
 | [A closed writer's put fired at a server of 0.4.0](closed-put-stays-at-old-server.md) | fixed | upgrades |
+| [A first division before `upgrade --finish` kept takes twice](division-before-finish-repeats-takes.md) | fixed | upgrades |
 | [0.1.0 and 0.2.0 started on a folder of 0.3.0](earlier-release-opens-new-folder.md) | fixed | upgrades |
 | [A held put fired after `forget`, in three more ways](lost-tombstones-let-puts-in.md) | fixed | upgrades |
 | [The note of `take` was lost at the servers' upgrade](note-lost-at-upgrade.md) | fixed | upgrades |
@@ -707,6 +711,8 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The conversion of old data guessed twice](old-data-is-guessed.md) | fixed | upgrades |
 | [`status` of 0.1.0 fails against later servers](old-status-fails.md) | fixed | upgrades |
 | [A repeat gets 404 if an earlier release undeployed its connector](old-undeploy-hides-outcome.md) | fixed | upgrades |
+| [A leader of 0.6.0 does not find an erased worker](rollback-forgets-erased-worker.md) | fixed | upgrades |
+| [A job with one try runs twice after a server goes back to 0.6.0](rollback-repeats-only-try.md) | fixed | upgrades |
 | [A backup from an upgrade that was taken back replaced what 0.2.0 did since](second-upgrade-revives-first.md) | fixed | upgrades |
 | [`status` gave upgraded servers their old version](status-shows-old-release.md) | fixed | upgrades |
 | [Takes from before a division by 0.6.0 were hidden, and then replaced](takes-stranded-by-old-division-are-hidden.md) | fixed | upgrades |
