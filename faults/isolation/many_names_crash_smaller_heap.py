@@ -3,8 +3,8 @@
 
 Under --large heaps, a `mailbox` gets one small item for each of --names names, which is within its limit. With --way
 jobs each of a third as many keys gets three jobs, and with --way log each of 40,000 subscribers has a filter of 4 KB.
-All servers restart with --small heaps, and the items of a plain queue must come out. The connector must then be whole
-under the large heaps again, or with --drop it is purged, or as a log undeployed, under the small ones.
+All servers restart with --small heaps, and the items of a plain queue must come out. A backup must work. The
+connector must then be whole under the large heaps again, or with --drop it is purged, or as a log undeployed.
 With --control the same items go to 100 names."""
 
 import json
@@ -53,7 +53,7 @@ def case() -> Verdict:
         c.heap = args.small
         right, figure = restart_and_read(c, queue, rest=15, patience=10)
         say("a take under the small heaps:", c.take("post/out", "customer-0", 1, timeoutMs=1000))
-        if not right or c.dead():
+        if not right or c.cli("backup", c.root / "backup").code != 0 or c.dead():
             return False, figure
         if args.drop:
             dropped = drops(c, args.way)

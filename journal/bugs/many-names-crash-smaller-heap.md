@@ -8,7 +8,9 @@
 A leader that has the room brings all back, and otherwise the part sleeps. A rehearsal leaves such parts out.
 Reading the code showed the same for the clients of ports, which now go to shelves in the same way.
 
-**Tests.** `SmallerHeapTest`.
+A model that tested the first fix killed a server of 200 MB with a backup. Up to a share of the heap had stayed off the shelves, and a leader and a snapshot each make those objects again. Now a sixth stays at most.
+
+**Tests.** `SmallerHeapTest`, and `many_clients_crash_smaller_heap`.
 
 **Costs.** None within a copy's share of the heap. A purge keeps a log's filters and all clients, so it is refused while they do not fit, and `undeploy --force` is the way out.
 
