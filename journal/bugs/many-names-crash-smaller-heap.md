@@ -14,4 +14,4 @@ A model that tested the first fix killed a server of 200 MB with a backup. Up to
 
 **Costs.** None within a copy's share of the heap. A purge keeps a log's filters and all clients, so it is refused while they do not fit, and `undeploy --force` is the way out.
 
-The same tester reached 550,980 names on three heaps of 4 GiB, where the limits said 700,000. That figure had been worked out and never run, and the limits now give one that was reached.
+The same tester reached 550,980 names on three heaps of 4 GiB, where the limits said 700,000. A run with a `join` then reached 930,700 groups, where they said a million. The limits now give sizes that were reached.
