@@ -39,7 +39,7 @@ record PortAsset(EndStore stored, long closedNanos) implements Asset {
                         .sum(),
                 0,
                 false,
-                stored.ledgers().stream().mapToLong(Ledger::diskBytes).sum());
+                stored.outcomeDiskBytes());
     }
 
     @Override

@@ -11,11 +11,13 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.AbstractCollection;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,13 @@ public final class EndStore {
     public void forEachChunk(Consumer<Chunk> work) {
         items.forEachChunk(work);
         forEachChunkOfClients(work);
+    }
+
+    /** Of the chunks that its clients' outcomes list, each once and in full, though a buffer may list them too. It visits the outcomes. */
+    public long outcomeDiskBytes() {
+        Set<Chunk> chunks = new HashSet<>();
+        ledgers().forEach(ledger -> ledger.forEachChunk(chunks::add));
+        return chunks.stream().mapToLong(Chunk::itemBytes).sum();
     }
 
     void forEachChunkOfClients(Consumer<Chunk> work) {

@@ -12,10 +12,8 @@ import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -155,13 +153,6 @@ public final class Ledger {
 
     public boolean hasSealed() {
         return sealed != null;
-    }
-
-    /** Of the chunks that it lists, each in full, though a buffer or another client may list them too. It visits its outcomes. */
-    public long diskBytes() {
-        Set<Chunk> chunks = new HashSet<>();
-        forEachChunk(chunks::add);
-        return chunks.stream().mapToLong(Chunk::itemBytes).sum();
     }
 
     /** The fewest of the oldest loose outcomes that take so much of the heap, or else all. */

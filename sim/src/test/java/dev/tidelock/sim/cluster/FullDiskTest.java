@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,6 +66,10 @@ class FullDiskTest {
 
         assertThat(disk.cluster.count("outcome_chunks_sealed")).isGreaterThanOrEqualTo(SUBSCRIBERS);
         assertThat(diskBytes(disk.cluster, 0)).isLessThan(6L * ITEM_BYTES);
+        List<Stock> stocks = new ArrayList<>();
+        disk.cluster.host(0).engine.admin().count(1, stocks::addAll);
+        disk.run(5);
+        assertThat(stocks.stream().mapToLong(Stock::diskBytes).sum()).isEqualTo(diskBytes(disk.cluster, 0));
         var _ = disk.cluster.restart(0);
         disk.cluster.sweep();
         disk.attach();
