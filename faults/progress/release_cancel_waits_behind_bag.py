@@ -3,7 +3,7 @@
 
 One server has a heap of 256 MiB. A firm makes 1,500 approved requests of 20 KB for a terminal that has no berth, or
 as many as are accepted. It then cancels its first ten, and must get ten `cancelled` replies. With --control it
-makes 200."""
+makes 200. With --newest it cancels its last ten, which have yet to get into the bag."""
 
 from harness.cluster import Cluster, Verdict, options, require, run, say
 
@@ -11,7 +11,7 @@ PAPERS = "x" * 20_000
 
 
 def case() -> Verdict:
-    args = options(control=False)
+    args = options(control=False, newest=False)
     with Cluster(1, heap="256m") as c:
         c.cli("deploy", "examples/release/release.treo", "--param", "deadline=4h", "--param", "lease=30s").check()
         for kind in "berth", "crane", "truck":
@@ -24,7 +24,8 @@ def case() -> Verdict:
                 break
             accepted = seq
         require(accepted >= 200, f"only {accepted} requests were accepted")
-        cancels = [c.put("release/cancel", "acme", n, {"visit": f"v{n}"}, timeoutMs=2000).ok for n in range(1, 11)]
+        visits = [{"visit": f"v{accepted - n if args.newest else n + 1}"} for n in range(10)]
+        cancels = [c.put("release/cancel", "acme", n, visit, timeoutMs=2000).ok for n, visit in enumerate(visits, 1)]
         replies = c.cli("take", "release/reply", "--client", "acme", "--count", 10, "--timeout", "15s").out
         cancelled = replies.count('"cancelled"')
         if cancelled < 10:
