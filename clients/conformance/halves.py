@@ -3,6 +3,7 @@
 import json
 import queue
 import threading
+import time
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -32,6 +33,8 @@ class Port:
     stalled: bool = False
     # While it is set, only puts get none.
     stalls_puts: bool = False
+    # How long each refusal takes.
+    refusal_seconds: float = 0
     # It ends every stream.
     error: wire.Error | None = None
     # The next stream to see it is sent away, as by a failover.
@@ -136,5 +139,6 @@ class _Stream:
             if self._port.items:
                 answer.completed.add(first_seq=seq, steps=[1], values=[self._port.items.popleft()])
             else:
+                time.sleep(self._port.refusal_seconds)
                 answer.not_completed.add(seq=seq, refused="timeout")
         return answer

@@ -99,6 +99,14 @@ class Outages(Case):
             self.assertEqual(take.wait(PATIENCE_SECONDS), 3)
             self.assertIn("partition 1 has not answered", take.communicate()[1])
 
+    def test_the_commands_standing_takes_end_though_one_verdict_is_slower(self) -> None:
+        for more, exit_code in ("--client=r", 1), ("--follow", 0):
+            halves = Halves()
+            halves.saves_requests, halves.port(1, "out").refusal_seconds = True, 0.05
+            take = self._take(self.environment_at(halves), "--timeout=3s", more)
+            take.communicate(timeout=PATIENCE_SECONDS)
+            self.assertEqual(take.returncode, exit_code)
+
     def test_the_command_names_the_takes_that_it_leaves_at_a_stalled_partition(self) -> None:
         halves = Halves()
         take, stalling = self._take(self.environment_at(halves)), halves.port(0, "out")

@@ -185,6 +185,11 @@ export class Gathering {
       const isFree = this.#waiting.size > takes || (this.takesAhead && word === TIMEOUT);
       if (word && isFree) this.#tell(call, word);
     }
+    if (this.#waiting.size === 0 || !this.#allAreEnding()) return;
+    // They stay for takes that nobody wants, and a standing one would never end.
+    for (const source of this.#sources) {
+      if (source.waitsPast(nowMs)) source.cancel(nowMs);
+    }
   }
 
   #needsTimer(nowMs: number): boolean {

@@ -194,6 +194,11 @@ class Gathering:
         for call, word in ending:
             if len(self._waiting) > takes or (self._takes_ahead and word is _TIMEOUT):
                 self._tell(call, word)
+        if self._waiting and not others_wait:
+            # They stay for takes that nobody wants, and a standing one would never end.
+            for source in self._sources:
+                if source.waits_past(now):
+                    source.cancel(now)
 
     def _needs_timer(self, now: float) -> bool:
         if self._waiting:

@@ -292,6 +292,10 @@ final class Gathering {
         while (call.waiting > 0 && callers > takes) {
             tell(call, word);
         }
+        if (call.waiting > 0 && !othersWait) {
+            // It stays for takes that nobody wants, and a standing one would never end.
+            sources.stream().filter(source -> source.waitsPast(now)).forEach(source -> source.cancel(now));
+        }
     }
 
     private void place(long now) {
