@@ -11,3 +11,5 @@ A model that tested the fix found that it missed a full `join`, whose input look
 
 Another found that it left out a second bag, whose input is decided from afar. That may lack the right item whatever it holds, and a stream keeps it in doubt for ever.
 So `RackDoubts` waits only for the puts that were under way when the step was found (`bag_passes_item_behind_far_put_to_bag`). Beside such a stream, each step that passes an item over costs a decision's way.
+
+That model also found that a buffer which awaits the disk looked empty, even on one server. Younger requests got 309 of 600 takes. The step now waits for that too (`bag_passes_item_while_partner_loads`).

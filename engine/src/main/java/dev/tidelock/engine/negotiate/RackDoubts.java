@@ -12,8 +12,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * A rack passes over an item only if that cannot flow, which no buffer shows while it is in doubt. Another rack may lack the right item
- * whatever it holds. So that a stream into it holds nothing up for ever, only puts that were under way when the step was found count.
+ * A rack passes over an item only if that cannot flow, which no buffer shows while it is in doubt or awaits the disk. Another rack may lack the
+ * right item whatever it holds. So that a stream into it holds nothing up, only puts that were under way when the step was found count.
  */
 final class RackDoubts {
     private record Use(int end, Optional<Rack.Held> pick) {}
@@ -39,8 +39,9 @@ final class RackDoubts {
 
     /** The ends whose doubt the step must wait out. */
     List<LiveEnd> awaitedBy(Step step) {
-        List<LiveEnd> inDoubt =
-                view.bufferEnds.stream().filter(LiveEnd::isLackInDoubt).toList();
+        List<LiveEnd> inDoubt = view.bufferEnds.stream()
+                .filter(end -> end.isLackInDoubt() || end.awaitsItems())
+                .toList();
         int[] passing = inDoubt.isEmpty() ? new int[0] : passingEnds(step);
         if (passing.length == 0) {
             return List.of();
@@ -50,7 +51,7 @@ final class RackDoubts {
         List<LiveEnd> awaited = inDoubt.stream()
                 .filter(end -> end.rackLane() == null
                         || (IntStream.of(passing).anyMatch(rack -> rack != end.viewIndex)
-                                && end.mayHaveBeenChangedBy(found)))
+                                && (end.awaitsItems() || end.mayHaveBeenChangedBy(found))))
                 .toList();
         if (awaited.isEmpty()) {
             waiting.remove(passing[0]);
