@@ -7,8 +7,8 @@
 **Fix.** A seek reads the offsets of the kept outcomes, and spares those that it asks for and the log lacks. The cursor goes behind them. If that would not give the sought items in order, the seek is refused.
 A refusal's `oldest` includes them, and the lag counts them. [The journal of logs](../logs.md) says why they do not hold the log instead.
 
-Another model then found that the first fix took an earlier log's kept items for this one's, and that a seek to a time dropped those of a former `fifo`. Such items are now told by their `at`, and count as older than the log's.
+Another model then found that the first fix took an earlier log's kept items for this one's, and that a seek to a time dropped those of a former `fifo`. Telling them by their `at` erred both ways, as a third model showed. A cursor now notes the seq at which it began, in a field that 0.6.0 ignores, and earlier takes count as older than the log's.
 
-**Test.** `SeeksTest`, and `replay_drops_unhandled_items.py`, `seek_skips_items_of_new_log.py` and `seek_to_time_drops_items_of_former_fifo.py` in `faults/faithful`.
+**Test.** `SeeksTest`, and `replay_drops_unhandled_items.py`, `seek_skips_items_of_new_log.py`, `seek_gives_items_of_former_log.py`, `seek_repeats_items_after_fast_clock.py` and `seek_to_time_drops_items_of_former_fifo.py` in `faults/faithful`.
 
 **Cost.** A seek to `oldest` reads the name's kept outcomes, from the disk if they lie there. A reader that never says `done` now shows a lag. No format has changed.

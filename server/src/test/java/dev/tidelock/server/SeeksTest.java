@@ -111,6 +111,27 @@ class SeeksTest {
     }
 
     @Test
+    void anEarlierLogsItemsAreNeitherAnOffsetNorALaterTimeOfThisOne() throws InterruptedException {
+        deploy("former", "1h");
+        put("former", 1, "'old'");
+        take("former", "byTime", 1, 1);
+        take("former", "byOffset", 1, 1);
+        cluster.admin().undeploy(new Undeploy("former", true));
+        deploy("former", "0ms");
+
+        assertThat(seek("former", "byTime", "'" + Instant.now() + "'").field("done"))
+                .isEqualTo("1");
+        call(
+                "forget",
+                "former",
+                "byTime",
+                "'generation': " + peek("former", "byTime").path("generation"));
+        put("former", 2, "'new'");
+        awaitOldest("former", 1);
+        assertThat(seek("former", "byOffset", "0").status()).isEqualTo(410);
+    }
+
+    @Test
     void aThrowawayNameHoldsNothingAfterASeekEither() throws InterruptedException {
         deploy("passing", "0ms");
         call("take", "passing", "peek", "'seq': 1, 'timeoutMs': 0, 'throwaway': true");

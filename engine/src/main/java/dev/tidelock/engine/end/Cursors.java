@@ -4,7 +4,6 @@ import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Seek;
 import dev.tidelock.engine.store.Ledger;
-import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -39,9 +38,8 @@ public interface Cursors {
     /** The offset of the first item that is kept. */
     long oldest();
 
-    /** The log must have one. Null if it must wait for the disk, after which it runs {@code again}. */
-    @Nullable
-    Value oldestItem(Runnable again);
+    /** The client's takes up to this seq were settled before it became a subscriber, and so by what the port had before this log. */
+    long foreignThrough(String client);
 
     /** The offset that the next item will get. */
     long next();

@@ -255,7 +255,7 @@ final class Subscribers implements Dispenser, Cursors {
     private @Nullable String admit(String client, boolean holds) {
         String closed = whyClosed();
         if (closed == null) {
-            subscribe(new Effect.Subscribe(face, client, items.start(), holds, 0, ""));
+            subscribe(new Effect.Subscribe(face, client, items.start(), holds, -foreignThrough(client), ""));
         }
         return closed;
     }
@@ -336,7 +336,8 @@ final class Subscribers implements Dispenser, Cursors {
     @Override
     public void set(String client, long offset, String where) {
         Subscriber known = byName.get(client);
-        subscribe(new Effect.Subscribe(face, client, offset, known == null || known.cursor.holds(), 0, where))
+        subscribe(new Effect.Subscribe(
+                        face, client, offset, known == null || known.cursor.holds(), -foreignThrough(client), where))
                 .wake();
         noteCursors.run();
     }
@@ -347,8 +348,10 @@ final class Subscribers implements Dispenser, Cursors {
     }
 
     @Override
-    public @Nullable Value oldestItem(Runnable again) {
-        return reader.at(items.start(), again);
+    public long foreignThrough(String client) {
+        Subscriber known = byName.get(client);
+        Ledger ledger = lags.ledgers.apply(client);
+        return known != null ? known.cursor.foreignThrough() : ledger == null ? 0 : ledger.nextSeq() - 1;
     }
 
     @Override

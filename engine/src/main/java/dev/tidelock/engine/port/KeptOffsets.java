@@ -1,7 +1,5 @@
 package dev.tidelock.engine.port;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Seek;
@@ -57,9 +55,6 @@ final class KeptOffsets {
     private long leastWanted;
     private boolean rises;
 
-    /** An earlier log's items have offsets too, but came before this log's oldest. Null until that has been read. */
-    private @Nullable Long oldestMillis;
-
     private @Nullable Chunk knownChunk;
     private long knownOrigin;
 
@@ -78,13 +73,6 @@ final class KeptOffsets {
             least = firstSeq = first = leastWanted = NONE;
             last = lastGapEnd = FOREIGN;
             rises = true;
-        }
-        if (oldestMillis == null && seq < ledger.nextSeq() && cursors.oldest() < cursors.next()) {
-            Value oldest = cursors.oldestItem(again);
-            if (oldest == null) {
-                return false;
-            }
-            oldestMillis = LogItems.epochMillis(oldest);
         }
         while (seq < ledger.nextSeq()) {
             List<Effect> outcomes = outcomesFromSeq(again);
@@ -163,20 +151,22 @@ final class KeptOffsets {
                 if (items == null) {
                     return false;
                 }
-                note(offsetOf(items.get(index)));
+                note(items.get(index));
             }
         } else if (outcome instanceof Effect.Use use && use.refusal() == null && use.value() != null) {
-            note(offsetOf(use.value()));
+            note(use.value());
         }
         seq++;
         return true;
     }
 
-    private long offsetOf(Value item) {
-        long offset = LogItems.isOne(item) ? LogItems.offset(item) : FOREIGN;
-        boolean isInRange = offset >= cursors.oldest() && offset < cursors.next();
-        boolean isEarlier = isInRange && LogItems.epochMillis(item) < requireNonNull(oldestMillis);
-        return offset >= cursors.next() || isEarlier ? FOREIGN : offset;
+    private void note(Value item) {
+        boolean hasOffset = LogItems.isOne(item);
+        if (hasOffset && seq > cursors.foreignThrough(ledger.client()) && LogItems.offset(item) < cursors.next()) {
+            note(LogItems.offset(item));
+        } else if (seek.to() != Seek.Target.TIME || !hasOffset || LogItems.epochMillis(item) >= seek.number()) {
+            note(FOREIGN);
+        }
     }
 
     private void note(long offset) {

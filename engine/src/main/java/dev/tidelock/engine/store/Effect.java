@@ -432,17 +432,21 @@ public sealed interface Effect {
      *
      * @param offset of the next item that it gets or passes over
      * @param holds whether the log keeps its items for it
-     * @param sinceMillis 0, but from release 0.6.0, which passed over the items that came earlier
+     * @param since its {@link #foreignThrough}, negated. Release 0.6.0 ignores that, and wrote positive times, which are ignored now.
      * @param where it passes over the items that fail this test; empty for none
      */
-    record Subscribe(int end, String client, long offset, boolean holds, long sinceMillis, String where)
-            implements OnLog {
+    record Subscribe(int end, String client, long offset, boolean holds, long since, String where) implements OnLog {
+        /** The last seq that the client had settled when it became a subscriber, or 0 if that is not known. */
+        public long foreignThrough() {
+            return Math.max(0, -since);
+        }
+
         Subscribe at(int face, long next) {
-            return new Subscribe(face, client, next, holds, sinceMillis, where);
+            return new Subscribe(face, client, next, holds, since, where);
         }
 
         Subscribe filteredBy(String test) {
-            return new Subscribe(end, client, offset, holds, sinceMillis, test);
+            return new Subscribe(end, client, offset, holds, since, test);
         }
     }
 

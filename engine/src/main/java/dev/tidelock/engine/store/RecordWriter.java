@@ -121,7 +121,7 @@ public final class RecordWriter {
             case Effect.Subscribe cursor -> {
                 numbers(Format.SUBSCRIBE, cursor.end());
                 out.writeStringNoTag(cursor.client());
-                numbers(cursor.offset(), cursor.holds() ? 1 : 0, cursor.sinceMillis());
+                numbers(cursor.offset(), cursor.holds() ? 1 : 0, cursor.since());
                 out.writeStringNoTag(cursor.where());
             }
             case Effect.Advance advance -> {
