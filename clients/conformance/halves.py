@@ -42,6 +42,11 @@ class Port:
     puts: dict[int, Any] = field(default_factory=dict)
     openings: list[wire.Open] = field(default_factory=list)
     takes: int = 0
+    # Whether a take has come to a stream, or waited there, while it was stalled.
+    holds_take: bool = False
+    # By client and seq, the item of each take that is settled, or None for a refusal. A repeat gets the same.
+    kept: dict[tuple[str, int], bytes | None] = field(default_factory=dict)
+    lock: threading.Lock = field(default_factory=threading.Lock)
     done: int = 0
     forgotten: bool = False
 
@@ -82,12 +87,12 @@ class Halves:
         opened = wire.Opened(is_put_port=name in _PUT_PORTS, next_seq=1, saves_requests=self.saves_requests)
         opened.saved_through = 0
         yield wire.Response(opened=opened)
-        yield from _Stream(port, requests).answers(context)
+        yield from _Stream(port, opening.client, requests).answers(context)
 
 
 class _Stream:
-    def __init__(self, port: Port, requests: Iterator[wire.Request]) -> None:
-        self._port = port
+    def __init__(self, port: Port, client: str, requests: Iterator[wire.Request]) -> None:
+        self._port, self._client = port, client
         self._heard: queue.SimpleQueue[wire.Request] = queue.SimpleQueue()
         self._puts: list[int] = []
         # Each with whether it has a timeout, which passes at once.
@@ -108,7 +113,9 @@ class _Stream:
                 port.redirects = False
                 yield wire.Response(redirect=wire.Redirect())
                 return
-            if not port.stalled and ((answer := self._answer(request)).ByteSize() or request.ping):
+            if port.stalled:
+                port.holds_take |= bool(self._takes)
+            elif (answer := self._answer(request)).ByteSize() or request.ping:
                 yield answer
 
     def _listen(self, requests: Iterator[wire.Request]) -> None:
@@ -134,11 +141,18 @@ class _Stream:
         answer = wire.Response(done_saved=request.done, saved_through=saved_through)
         while self._puts and not self._port.stalls_puts:
             answer.completed.add(first_seq=self._puts.pop(0), steps=[1])
-        while self._takes and (self._port.items or self._takes[0][1]):
+        while self._takes and self._settle(*self._takes[0]):
             seq, _ = self._takes.popleft()
-            if self._port.items:
-                answer.completed.add(first_seq=seq, steps=[1], values=[self._port.items.popleft()])
-            else:
+            if (item := self._port.kept[self._client, seq]) is None:
                 time.sleep(self._port.refusal_seconds)
                 answer.not_completed.add(seq=seq, refused="timeout")
+            else:
+                answer.completed.add(first_seq=seq, steps=[1], values=[item])
         return answer
+
+    def _settle(self, seq: int, is_timed: bool) -> bool:
+        port, take = self._port, (self._client, seq)
+        with port.lock:
+            if take not in port.kept and (port.items or is_timed):
+                port.kept[take] = port.items.popleft() if port.items else None
+            return take in port.kept

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from typing import Any
 
 from cluster import LAUNCHER, wait_until
-from driver import DRIVERS, PATIENCE_SECONDS, WORKERS, Driver, Json, as_json
+from driver import DRIVERS, PATIENCE_SECONDS, WORKERS, Driver, Json, Rejected, Session, as_json
 from halves import Halves, key_of
 from suite import Case, field, for_each_client
 from tidelock import _ports_pb2 as wire
@@ -51,14 +51,14 @@ class Outages(Case):
     def test_a_take_gives_what_the_reader_holds_before_an_error_unless_another_gets_it(self, driver: Driver) -> None:
         for code, gives in (wire.Error.REPARTITIONED, True), (wire.Error.SUPERSEDED, False):
             halves = self._halves(driver)
+            ports, reader = [halves.port(each, "out") for each in (0, 1)], driver.reader("two/out", client="r")
+            reader.call("takes", count=1)
+            wait_until("a take waits at both", lambda: all(port.takes for port in ports))
             halves.give(0, "out", "a")
+            taken = driver.call("outcomes")
             halves.give(1, "out", "b")
-            reader = driver.reader("two/out", client="r")
-            wait_until("both have opened", lambda: all(halves.port(each, "out").openings for each in (0, 1)))
-            time.sleep(0.2)
-            taken = [reader.call("fetch")]
-            wait_until("both have given", lambda: not (halves.port(0, "out").items or halves.port(1, "out").items))
-            self._end_readers(halves, code)
+            wait_until("the other has given too", lambda: not ports[1].items)
+            self._end_readers(halves, reader, code)
             if gives:
                 taken.append(reader.call("fetch"))
                 self.assertCountEqual(field("value", taken), [as_json("a"), as_json("b")])
@@ -72,7 +72,7 @@ class Outages(Case):
             halves.give(1, "out", *range(10))
             reader = driver.reader("two/out", partitions=partitions)
             taken = reader.call("consume", count=1)
-            self._end_readers(halves, wire.Error.REPARTITIONED)
+            self._end_readers(halves, reader, wire.Error.REPARTITIONED)
             taken += reader.call("consume", count=9)
             self.assertEqual(field("value", taken), list(map(as_json, range(10))))
             with self.rejects("REPARTITIONED"):
@@ -111,8 +111,8 @@ class Outages(Case):
         halves = Halves()
         take, stalling = self._take(self.environment_at(halves)), halves.port(0, "out")
         wait_until("it has asked", lambda: stalling.takes)
-        stalling.stalled, asked = True, stalling.takes
-        wait_until("it has asked in vain", lambda: stalling.takes > asked)
+        stalling.stalled = True
+        wait_until("it has asked in vain", lambda: stalling.holds_take)
         halves.give(1, "out", "late")
         printed, said = take.communicate(timeout=PATIENCE_SECONDS)
         self.assertEqual((take.returncode, printed), (3, '"late"\n'))
@@ -165,8 +165,8 @@ class Outages(Case):
         gate, stalling = self.cluster.folder / f"gate-{id(halves)}", halves.port(0, "work")
         worker = start()
         wait_until("it has asked", lambda: stalling.takes)
-        stalling.stalled, asked = True, stalling.takes
-        wait_until("it has asked in vain", lambda: stalling.takes > asked)
+        stalling.stalled = True
+        wait_until("it has asked in vain", lambda: stalling.holds_take)
         halves.give_job(1, 1, {"awaits": str(gate)})
         assert worker.stdout is not None
         self.assertEqual(worker.stdout.readline(), "started\n")
@@ -337,11 +337,18 @@ class Outages(Case):
         self.cluster.connect(driver, cluster=address, authority="", token="", **settings)
         return halves
 
-    def _end_readers(self, halves: Halves, code: Any) -> None:
-        """The pause lets the client hear of it. If it is too short, the test only shows less."""
+    def _end_readers(self, halves: Halves, reader: Session, code: Any) -> None:
+        def has_heard() -> bool:
+            try:
+                return not reader.call("receipt")
+            except Rejected:
+                return True
+
         for partition in 0, 1:
             halves.port(partition, "out").error = wire.Error(code=code)
-        time.sleep(0.5)
+        wait_until("the reader has heard of it", has_heard)
+        # It tells its other partitions a moment later.
+        time.sleep(0.3)
 
     def _take(self, environment: dict[str, str], *arguments: str) -> subprocess.Popen[str]:
         command, pipe = [LAUNCHER, "take", "two/out", *arguments], subprocess.PIPE
