@@ -17,7 +17,7 @@ def case() -> Verdict:
         c.cli("take", "q/out", "--count", 10).check()
         if not control:
             c.try_deploy("q", QUEUE, "--partitions", 4, "--key", "id", "--yes").check()
-        results = [c.cli("collect", "q/in", "--client", "import", *more) for more in ([], ["--erase"])]
+        results = [c.cli("collect", "q/in", "--client", "import", *more) for more in [list[str](), ["--erase"]]]
     return all(each.code == 0 for each in results), f"collect: {[(each.code, each.last_line) for each in results]}"
 
 
