@@ -6,3 +6,5 @@
 - **Fix.** A plan lists the parts on single sites last. Where any rule asks for such a part, the first part is the keeper.
 - **Cost.** Those histories are not spread over the parts.
 - **Test.** `StakesTest.aHistoryThatMustMoveDoesNotGoToASingleSite`.
+
+**Area:** saved

@@ -39,9 +39,24 @@ final class Shards {
         return slot(shard).siteDurable();
     }
 
-    /** The first, unless only the second has copies at several sites. */
+    /** A shard that survives whatever either of those does, and the first if it will do. Two single sites need one with copies at several. */
     int safer(int first, int second) {
-        return isSiteDurable(first) && !isSiteDurable(second) ? second : first;
+        if (!isSiteDurable(first)) {
+            return first;
+        }
+        if (!isSiteDurable(second)) {
+            return second;
+        }
+        String site = slot(first).site();
+        if (site.equals(slot(second).site())) {
+            return first;
+        }
+        List<ShardSlot> durable = matching(null, false);
+        return durable.stream()
+                .filter(slot -> slot.site().equals(site))
+                .findFirst()
+                .orElse(durable.getFirst())
+                .id();
     }
 
     /** The shards of one kind at a site, or at any if it is null, least loaded first. Never empty. */

@@ -67,6 +67,20 @@ class NeedsTest {
     }
 
     @Test
+    void aQueueThatIsReadAtOneSiteDoesNotLieAtAnother() {
+        List<ShardSlot> slots = new ArrayList<>(Plans.cluster(9));
+        slots.add(new ShardSlot(AT_ONE_SITE, "c", "m2", true, 0));
+        slots.add(new ShardSlot(AT_ONE_SITE + 1, "b", "m1", true, 0));
+        List<PlacementRule> rules =
+                List.of(new PlacementRule("far", "b", "site", false), new PlacementRule("*", "c", "site", false));
+
+        assertThat(Plans.buffers(Planner.plan("t", 1, Plans.compile(SORTED), rules, slots)))
+                .filteredOn(buffer -> buffer.name().equals("f->far"))
+                .singleElement()
+                .matches(buffer -> buffer.readerShard() < AT_ONE_SITE);
+    }
+
+    @Test
     void aBufferThatCouldHoldBackOnlySomeOfABagsItemsIsNotSplit() {
         Connector connector = Plans.compile(SORTED);
         Plan plan = Plans.plan(connector, at("far", "b"), at("*", "a"));

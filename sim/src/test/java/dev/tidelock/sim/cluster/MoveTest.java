@@ -157,7 +157,11 @@ class MoveTest {
 
         Target() {
             var context = new Context(store, 1, 0, Reflection.newProxy(Links.Listener.class, (_, _, _) -> null));
-            context.host = Reflection.newProxy(dev.tidelock.engine.Host.class, (_, _, bug) -> bugs.add(bug));
+            context.host = Reflection.newProxy(
+                    dev.tidelock.engine.Host.class,
+                    (_, method, args) -> method.getName().equals("reportBug")
+                            ? bugs.add(args)
+                            : method.invoke(dev.tidelock.engine.Host.NONE, args));
             moves = new Moves(
                     context, Reflection.newProxy(Moves.Residents.class, (_, method, _) -> switch (method.getName()) {
                         case "isHalted" -> false;
