@@ -37,6 +37,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
 | [A queue behind a `lossy` with `durability: site` lies at that site](queue-behind-lossy-lies-at-one-site.md) | open | saved |
+| [A cut-off site cannot read a queue that a bag sorts into](sorted-queue-stops-at-cut-site.md) | open | saved |
 | [A closed put fired after an outage](closed-put-fires-after-outage.md) | limit | delayed_or_refused |
 | [Two pages differed on whether a client's death withdraws its request](death-during-failover.md) | limit | delayed_or_refused |
 | [An erased worker put a report twice](erased-worker-repeats-report.md) | limit | exactly_once |
@@ -151,6 +152,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A callback that threw an Error heard items again](throwing-callback-repeats-items.md) | fixed | clients |
 | [A timed import loses lines](timed-import-loses-lines.md) | fixed | clients |
 | [One call that times out ends a Python or TypeScript caller, 65,536 calls later](timed-out-call-stops-caller.md) | fixed | clients |
+| [A timed `take` hangs behind a partitioned `lossy`](timed-take-hangs-at-partitioned-lossy.md) | fixed | clients |
 | [With a token function, a busy handler loses its lease at a failover](token-function-costs-busy-lease.md) | fixed | clients |
 | [A partition that is undeployed stops a Java worker](undeployed-partition-stops-java-worker.md) | fixed | clients |
 | [A waiting call outlived its connector](undeployed-port-is-sought-for-ever.md) | fixed | clients |
@@ -618,6 +620,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A take behind a `lossy` was refused before its step was found](lossy-take-refused-before-search.md) | fixed | progress |
 | [The catalog's loss of its lead counted as a bug](lost-lead-counts-as-bug.md) | fixed | progress |
 | [A lost shortcut blocked a step for ever](lost-shortcut-blocks-step.md) | fixed | progress |
+| [A low input waits while the high one's bag lacks memory](low-input-waits-at-bag-without-memory.md) | fixed | progress |
 | [A low input starved though the high one had nothing](low-starves-behind-idle-high.md) | fixed | progress |
 | [Low traffic locked a writer out of the high input's empty buffer](low-traffic-locks-high-buffer.md) | fixed | progress |
 | [A loop froze at --max-bytes](max-bytes-freezes-loop.md) | fixed | progress |
@@ -669,6 +672,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A folder without its newest manifest passed for whole](backup-without-newest-manifest.md) | fixed | saved |
 | [A server that joined with a full disk made deploys hang](bad-disk-at-join.md) | fixed | saved |
 | [A bag's `durability: site` puts another buffer's jobs on that site](bag-makes-jobs-site-durable.md) | fixed | saved |
+| [A change could put a history on a single site](change-puts-history-on-one-site.md) | fixed | saved |
 | [Items were dropped once their put port had been removed](closed-input-items-dropped.md) | fixed | saved |
 | [Chunks that were given up, awaited for ever, or never counted](copies-that-were-given-up.md) | fixed | saved |
 | [One bad sector over a log's head cost all that followed the snapshot](covered-sector-damaged.md) | fixed | saved |
