@@ -54,10 +54,10 @@ def churn(c: ByHand, client: str, items: int) -> bool:
 
 def empty(c: ByHand, way: str) -> bool:
     if way in ("cells", "heads"):
-        commands = [("undeploy", "store", "--force")]
+        commands = [["undeploy", "store", "--force"]]
     else:
         buffers = json.loads(c.cli("inspect", "store", "--json").check().out)["buffers"]
-        commands = [("purge", "store", buffer["name"], "--yes") for buffer in buffers]
+        commands = [["purge", "store", buffer["name"], "--yes"] for buffer in buffers]
     results = [c.cli(*command) for command in commands]
     say(*(result.last_line for result in results))
     return all(result.code == 0 for result in results)

@@ -23,7 +23,7 @@ def case() -> Verdict:
         queue = fill_queue(c)
         c.deploy("desk", BODY)
         with ThreadPoolExecutor(64) as pool:
-            steps = list(pool.map(lambda number: put(number).check().body["step"], range(args.clients)))
+            steps = [answer.check().body["step"] for answer in pool.map(put, range(args.clients))]
         c.heap = "128m"
         right, figure = restart_and_read(c, queue, rest=15, patience=10)
         say("a repeat under the small heap:", put(0))
