@@ -71,7 +71,9 @@ public final class Allotment {
         }
         List<Slot> slots = heir.slots();
         int place = 0;
-        long room = slots.getFirst().capacity();
+        // A keyed buffer goes whole, also with lists at `cancelled`, which take no places.
+        long room =
+                isKeyed(slots.getFirst()) ? Long.MAX_VALUE : slots.getFirst().capacity();
         for (Stock source : sources) {
             String wanted = named.get(source.name());
             for (long skip = 0; skip < source.items(); ) {
