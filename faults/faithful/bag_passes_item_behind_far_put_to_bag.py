@@ -4,7 +4,8 @@ afar.
 
 Requests wait in a bag for a crane. The older also needs a truck from a second bag, and the younger does not. A
 truck is put at a far site, which decides that step. Once it is answered, one crane is added. The older request must
-get it. Nothing fails. The control has a fifo for the second bag. With --unfit, that bag also holds an item that can never flow.
+get it. Nothing fails. The control has a fifo for the second bag.
+With --unfit, that bag also holds an item that can never flow.
 """
 
 import time
@@ -16,7 +17,8 @@ ARGS = options(control=False, unfit=False, rounds=6, rtt=100, gap=0.0)
 BODY = f"""(request, crane, far, gate, audit, out) {{
   bag<100>(request, ask) pool<"value", "true", 100>(crane, never, ask, got)
   sync(far, t) sync(gate, t) fifo<100>(t, audit) {"fifo" if ARGS.control else "bag"}<100>(t, truck)
-  filter<"value == 'older'">(ask, needy) filter<"value == 'truck'">(truck, fit) syncdrain(truck, fit) syncdrain(needy, truck)
+  filter<"value == 'older'">(ask, needy)
+  filter<"value == 'truck'">(truck, fit) syncdrain(truck, fit) syncdrain(needy, truck)
   sync(needy, y) filter<"value != 'older'">(ask, y) fifo<100>(y, out)
   syncdrain(ask, y)
 }}"""
