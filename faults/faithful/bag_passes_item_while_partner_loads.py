@@ -40,7 +40,7 @@ def case() -> Verdict:
             [{"n": n, "pad": "x" * (10 if ARGS.control else ARGS.size)} for n in range(ARGS.count)],
             2_000_000 // (ARGS.size + 2000),
         )
-        put("request", ["older"] * ARGS.count + ["younger"] * ARGS.count, 1000)
+        put("request", [age for age in ("older", "younger") for _ in range(ARGS.count)], 1000)
         if ARGS.restart:
             c.kill_everything()
             c.up().check()
