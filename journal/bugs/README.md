@@ -12,12 +12,14 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 
 | Bug | State | Area |
 |---|---|---|
+| [Behind a partitioned `lossy`, a busy worker holds a job while another worker is idle](busy-worker-keeps-job-from-idle-one.md) | open | clients |
 | [A dead way to a live leader cost a client 10 s](dead-way-delays-put.md) | open | clients |
 | [Several hoarders stopped a connector that needed little](hoarders-stop-small-connector.md) | open | isolation |
 | [A `join` with very many groups slept on a smaller heap](many-keys-put-join-to-sleep.md) | open | isolation |
 | [A wide deploy stalls its shard](wide-deploy-stalls-shard.md) | open | isolation |
 | [A shard stopped after a restore into the same cluster](shard-stops-after-restore.md) | open | no_silent_loss |
 | [A `jobs` that was never empty refused every edit behind it](busy-jobs-refuse-every-edit.md) | open | operations |
+| [`status --check` passes while an item blocks a buffer](check-passes-while-item-blocks.md) | open | operations |
 | [A mend left letters with no way back](everyday-edit-strands-letters.md) | open | operations |
 | [A new writer before a fork and its join was refused](new-writer-is-refused.md) | open | operations |
 | [A plain subscriber was refused](plain-subscriber-is-refused.md) | open | operations |
@@ -32,7 +34,9 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Requests that lapse wait for seconds, and end as `unknown`](lapsing-requests-wait-for-verdicts.md) | open | progress |
 | [A large item made steps within one site wait for another](large-item-needs-cut-site.md) | open | progress |
 | [Two intact copies refuse each other when the partner and the witness are both down](lost-witness-shuts-out-third.md) | open | progress |
+| [A low input waits while the high one's bag lacks memory](low-input-waits-at-bag-without-memory.md) | open | progress |
 | [After a planned stop, only one of the other two copies is enough](planned-stop-then-other-fails.md) | open | progress |
+| [In `examples/release`, no cancel works once the bag is out of memory](release-cancel-waits-behind-bag.md) | open | progress |
 | [A crashed copy with no witness waited for the third](restart-while-site-is-cut.md) | open | progress |
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
@@ -61,7 +65,6 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A job fails in its workers' fifo, since an audit's copy is read](audit-fails-job-of-late-workers.md) | fixed | clients |
 | [Bad result fails other jobs](bad-result-fails-other-jobs.md) | fixed | clients |
 | [Busy handlers lost their leases](busy-handlers-lose-leases.md) | fixed | clients |
-| [Behind a partitioned `lossy`, a busy worker holds a job while another worker is idle](busy-worker-keeps-job-from-idle-one.md) | fixed | clients |
 | [A call got another call's reply](call-gets-another-reply.md) | fixed | clients |
 | [A Java opening that was called off erased the next attempt](called-off-opening-erases-retry.md) | fixed | clients |
 | [A caller never got the reply that a service had put](caller-misses-reply-in-other-partition.md) | fixed | clients |
@@ -478,7 +481,6 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A change undid `move --to` while that server was down](change-forgets-moved-connector.md) | fixed | operations |
 | [After a change, a history had an item's take before its put](change-puts-take-before-put.md) | fixed | operations |
 | [A change was refused for dead letters that it could have kept](change-refused-for-dead-letters.md) | fixed | operations |
-| [`status --check` passes while an item blocks a buffer](check-passes-while-item-blocks.md) | fixed | operations |
 | [`check` proved a connector free of deadlock in which nothing could fire](check-says-none-of-dead-connector.md) | fixed | operations |
 | [`collect` failed for a writer that had put before a division](collect-fails-after-division.md) | fixed | operations |
 | [The console called a join's groups items](console-calls-groups-items.md) | fixed | operations |
@@ -620,7 +622,6 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A take behind a `lossy` was refused before its step was found](lossy-take-refused-before-search.md) | fixed | progress |
 | [The catalog's loss of its lead counted as a bug](lost-lead-counts-as-bug.md) | fixed | progress |
 | [A lost shortcut blocked a step for ever](lost-shortcut-blocks-step.md) | fixed | progress |
-| [A low input waits while the high one's bag lacks memory](low-input-waits-at-bag-without-memory.md) | fixed | progress |
 | [A low input starved though the high one had nothing](low-starves-behind-idle-high.md) | fixed | progress |
 | [Low traffic locked a writer out of the high input's empty buffer](low-traffic-locks-high-buffer.md) | fixed | progress |
 | [A loop froze at --max-bytes](max-bytes-freezes-loop.md) | fixed | progress |
@@ -645,7 +646,6 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A cut never stepped after `recover`](recovered-cut-never-steps.md) | fixed | progress |
 | [A request was refused just after another shard had acknowledged its partner](refused-after-far-step.md) | fixed | progress |
 | [A crash just after the partner's return left a shard waiting for the third copy](rejoined-pair-has-no-promise.md) | fixed | progress |
-| [In `examples/release`, no cancel works once the bag is out of memory](release-cancel-waits-behind-bag.md) | fixed | progress |
 | [A writer at another site starved behind younger local ones](remote-writer-starves.md) | fixed | progress |
 | [Renewals from another shard starved `work`](renewals-starve-work.md) | fixed | progress |
 | [A replacement whose spare was away turns back to the dead server for good](replacement-turns-back-to-dead-server.md) | fixed | progress |
