@@ -39,6 +39,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [In `examples/release`, no cancel works once the bag is out of memory](release-cancel-waits-behind-bag.md) | open | progress |
 | [A crashed copy with no witness waited for the third](restart-while-site-is-cut.md) | open | progress |
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
+| [Bookings that nobody reads make a search try every pair](unread-bookings-search-every-pair.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
 | [A queue behind a `lossy` with `durability: site` lies at that site](queue-behind-lossy-lies-at-one-site.md) | open | saved |
 | [A cut-off site cannot read a queue that a bag sorts into](sorted-queue-stops-at-cut-site.md) | open | saved |
