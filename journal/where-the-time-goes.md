@@ -179,3 +179,8 @@ A run of `keyed` at 1,200,000 was lost: the cluster's time ran out before its re
 
 **Faults,** at 08eb5ad0 under Quaymark at 400,000. All machines first lost power. Half of the shards had a leader 10 s after the start, 90% after 14 s, and the last after 23 s.
 The kills came 80 to 130 s after that, and cost 565, 639 and 462. That is no better than before the drill had far writers, but these servers were colder. By the time of the cuts the balancer had moved the hottest parts elsewhere, so those say little.
+
+## Before the speed work of 0.7.0
+
+**Question.** Which clients keep 800,000 from being held on 80 machines, and what do their connectors wait for in those seconds: an uplink, a slowed machine, or a move?
+One machine has neither uplinks nor hosts that slow one server at a time.
