@@ -21,6 +21,11 @@ choose_flags() {
         exit 2
       fi
       throughput_flags "$TIDELOCK_SERVERS_PER_MACHINE" 50
+      # Optimised code would leave out each branch that it has not seen taken, and a fault takes hundreds of them. A successor
+      # would then run its hottest methods unoptimised, just when it must catch up. See journal/no-speculation.md.
+      flags+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
+      # With those limits, the exceptions that the JVM throws itself would have no stack trace from the first.
+      flags+=(-XX:-OmitStackTraceInFastThrow)
       ;;
     # A collection waits for the last of its threads, and those of a load generator compete with its servers for the cores.
     bench)
