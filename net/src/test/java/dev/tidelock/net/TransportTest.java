@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,6 +134,27 @@ class TransportTest {
 
         first.close();
         assertAnswers(second, "a");
+    }
+
+    @Test
+    void oneCycleReadsAllThatHasGatheredInASocket() throws IOException {
+        Transport a = start("a");
+        Transport b = start("b");
+        int messages = 40;
+
+        eventually(() -> {
+            // Small messages shrink the size of a read to less than half of the burst.
+            IntStream.range(0, 20).forEach(_ -> assertAnswers(a, "b"));
+            var received = new AtomicInteger();
+            var inFirstCycle = new CompletableFuture<Integer>();
+            b.onMessage(1, (_, _) -> {
+                received.incrementAndGet();
+                loop.execute(() -> inFirstCycle.complete(received.get()));
+            });
+            loop.execute(() -> IntStream.range(0, messages).forEach(_ -> a.send("b", 1, new byte[1000])));
+
+            assertThat(inFirstCycle).succeedsWithin(PATIENCE).isEqualTo(messages);
+        });
     }
 
     @Test

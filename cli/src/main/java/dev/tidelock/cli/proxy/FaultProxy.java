@@ -1,9 +1,9 @@
 package dev.tidelock.cli.proxy;
 
 import dev.tidelock.cli.proxy.Network.Link;
+import dev.tidelock.net.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -38,8 +39,7 @@ public final class FaultProxy implements AutoCloseable {
     /** Java's own selector rounds timers to whole milliseconds. */
     private static final boolean EPOLL = Epoll.isAvailable();
 
-    private static final AdaptiveRecvByteBufAllocator READ_SIZES =
-            new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, 256 << 10);
+    private static final RecvByteBufAllocator READ_SIZES = Sockets.bulkReads(4 << 10, 16 << 10);
 
     private static final int REQUEST_BYTES_MAX = 1024;
 

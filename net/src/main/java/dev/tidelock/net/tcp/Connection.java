@@ -2,8 +2,8 @@ package dev.tidelock.net.tcp;
 
 import com.google.common.base.Throwables;
 import dev.tidelock.net.BbrRenewal;
+import dev.tidelock.net.Sockets;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -46,7 +46,7 @@ abstract class Connection extends ByteToMessageDecoder {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 512 << 10))
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10));
+                .setRecvByteBufAllocator(Sockets.bulkReads(16 << 10, 64 << 10));
     }
 
     abstract void greeted(Hello hello) throws IOException;
