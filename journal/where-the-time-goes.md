@@ -184,3 +184,20 @@ The kills came 80 to 130 s after that, and cost 565, 639 and 462. That is no bet
 
 **Question.** Which clients keep 800,000 from being held on 80 machines, and what do their connectors wait for in those seconds: an uplink, a slowed machine, or a move?
 One machine has neither uplinks nor hosts that slow one server at a time.
+
+The hosts were busy. Load came from 45 four-core machines in the first run, and then from the 36 that had lost least. No run had a violation, and each completed its rate.
+
+| Build and workload | Measured, s | Typical put | Slowest 1% | Worst client's p99 | Mean machine's cores: computing, sending, lost, idle | A commit |
+|---|--:|--:|--:|--:|---|--:|
+| 0c147999, Quaymark at 800,000 | 150 | 34 | 446 | 2,556 | 0.42, 0.48, 0.21, 0.86 | 12 |
+| The same, with the balancer off after the warm-up | 120 | 38 | 983 | 3,555 | | |
+| 781bf7b5, `keyed` at 1,200,000 | 100 | 46 | 1,778 | 5,931 | 0.52, 0.54, 0.25, 0.68 | 17 |
+
+**The last were last because a few machines were full while the others idled.** In the first run the median load machine's p99 for a second was about 65, and the tail came from episodes of 2 to 8 s.
+Under `keyed`, the same six machines had only 0.2 to 0.4 of a core idle for one to two minutes, and their commits took 35 to 80. Their hosts mostly took under 0.3 of a core from them.
+The balancer made 593 moves in that run and did not relieve them, since it evened out a cost that it worked out from traffic.
+
+**Wrong guess:** that the balancer's moves caused the episodes, since it made 574 in the first run and moved the hottest `clearance` eleven times. Without it, connectors stayed 1 to 3 s behind for 10 to 40 s.
+The load machines' hosts explain little: 4% of their seconds had a p99 over 250 when the host took under 0.4 of a core, and 8% when it took over 1.6.
+
+At 400,000, kills of the hottest leaders cost 163 (`manifest`), 348 (`clearance`) and 926 (`gate`). Seconds without a fault had waits of 300 to 800 a few times a minute.
