@@ -197,7 +197,7 @@ The hosts were busy. Load came from 45 four-core machines in the first run, and 
 Under `keyed`, the same six machines had only 0.2 to 0.4 of a core idle for one to two minutes, and their commits took 35 to 80. Their hosts mostly took under 0.3 of a core from them.
 The balancer made 593 moves in that run and did not relieve them, since it evened out a cost that it worked out from traffic.
 
-**Wrong guess:** that the balancer's moves caused the episodes, since it made 574 in the first run and moved the hottest `clearance` eleven times. Without it, connectors stayed 1 to 3 s behind for 10 to 40 s.
+**Wrong guess:** that the balancer's moves caused the episodes, since it made 574 in the first run and moved the hottest `clearance` nine times. Without it, connectors stayed 1 to 3 s behind for 10 to 40 s.
 The load machines' hosts explain little: 4% of their seconds had a p99 over 250 when the host took under 0.4 of a core, and 8% when it took over 1.6.
 
-At 400,000, kills of the hottest leaders cost 163 (`manifest`), 348 (`clearance`) and 926 (`gate`). Seconds without a fault had waits of 300 to 800 a few times a minute.
+At 400,000, kills of the hottest leaders cost 232 (`manifest`), 348 (`clearance`) and 926 (`gate`). Seconds without a fault had waits of 300 to 800 a few times a minute.
