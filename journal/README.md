@@ -189,6 +189,7 @@ All developers, testers and reviewers that these pages mention are models.
 - [The slowest ways in](interfaces.md): batches over HTTP, and streams on the command line.
 - [Figures of earlier builds on one machine](earlier-figures.md): peers, shapes and large connectors.
 - [Release 0.4.0 on one machine](release-on-one-machine.md): every run, the spoiled ones too.
+- [Figures of 0.4.0](figures-of-0.4.0.md): overload, backlogs and keyed buffers, which were not run again.
 - [Release 0.6.0 on one machine](figures-of-0.6.0.md): the same, in turn with 0.5.0.
 
 ## Testing

@@ -1,6 +1,6 @@
 # Release 0.4.0 on one machine
 
-These are all the runs of 0.4.0. [Performance](../docs/performance.md#measured-only-with-040) has the commands and the hardware. None had a violation.
+These are all the runs of 0.4.0. [The summary](figures-of-0.4.0.md) has the commands. None had a violation.
 Each sitting had a newly booted virtual machine. Seconds are warm-up + measured, and other times are in ms. "Worst" is the highest p99 of one second.
 "Stolen" is the mean number of cores that the host kept waiting, given where it passed 0.1.
 
