@@ -15,6 +15,9 @@ final class PeerConnection extends Connection {
     private static final long ACCEPT_TIMEOUT_MILLIS = 10_000;
     private static final int WRITE_BYTES = 256 << 10;
 
+    /** Each has over half a megabyte, so together they fill the largest socket. */
+    private static final int FLUSHES_AT_A_TIME = 8;
+
     private final FrameReader reader = new FrameReader();
     private final boolean dialled;
     private @Nullable Peer peer;
@@ -102,16 +105,23 @@ final class PeerConnection extends Connection {
         }
     }
 
-    /** Writes what the connection has room for, with one flush. */
+    /** Writes what the socket has room for. What is left must wait for the loop's next flush, which may be a turn away. */
     void write(Outbox outbox) {
         sayAmendment();
         ChannelHandlerContext context = context();
-        while (outbox.waitingBytes() > 0 && context.channel().isWritable()) {
-            ByteBuf buffer = context.alloc().directBuffer((int) Math.min(WRITE_BYTES, outbox.waitingBytes()));
-            outbox.fill(buffer);
-            context.write(buffer, context.voidPromise());
-        }
-        context.flush();
+        int flushes = 0;
+        do {
+            while (canWrite(outbox)) {
+                ByteBuf buffer = context.alloc().directBuffer((int) Math.min(WRITE_BYTES, outbox.waitingBytes()));
+                outbox.fill(buffer);
+                context.write(buffer, context.voidPromise());
+            }
+            context.flush();
+        } while (++flushes < FLUSHES_AT_A_TIME && canWrite(outbox));
+    }
+
+    private boolean canWrite(Outbox outbox) {
+        return outbox.waitingBytes() > 0 && context().channel().isWritable();
     }
 
     /** Ahead of all else, or two servers that met with no cluster would go on talking once they had joined different ones. */
