@@ -19,6 +19,7 @@ import io.netty.util.concurrent.Promise;
 import io.netty.util.internal.PlatformDependent;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -44,7 +45,12 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
     /** On two cores, only a strand that works this much repays the waking. See journal/cheap-gains.md. */
     private static final double HEAVY_SHARE = 0.3;
 
+    /** Past this much of a core, all that is on the loop queues, and a strand that is merely busy repays the waking too. */
+    private static final double CROWDED_SHARE = 0.6;
+
     private final int cores;
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final Utilisation utilisation = new Utilisation();
     private final ThreadFactory strandThreads = new DefaultThreadFactory("strand", true);
 
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
@@ -117,8 +123,14 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
             initialised = true;
             io.initialize();
         }
+        long cpuNanos = threads.getCurrentThreadCpuTime();
         while (!stopping) {
             io.run(sleep);
+            if (!hasSpareCores()) {
+                long beforeNanos = cpuNanos;
+                cpuNanos = threads.getCurrentThreadCpuTime();
+                utilisation.add(cpuNanos - beforeNanos);
+            }
             fetchFromScheduledTaskQueue(tasks);
             alarms.ring(nowNanos(), tasks::add);
             runWaitingTasks();
@@ -210,14 +222,14 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
             wake();
         };
         if (hasSpareCores()) {
-            return new Strand(inCycle, ownThread(), BUSY_SHARE, System::nanoTime);
+            return new Strand(inCycle, ownThread(), () -> BUSY_SHARE, System::nanoTime);
         }
         // Waiting for a core is not work that a second thread could take over.
         return new Strand(
                 inCycle,
                 cores > 1 ? ownThread() : inCycle,
-                HEAVY_SHARE,
-                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+                () -> utilisation.share() > CROWDED_SHARE ? BUSY_SHARE : HEAVY_SHARE,
+                threads::getCurrentThreadCpuTime);
     }
 
     /** The thread ends when it has no work, so nobody need close it. */

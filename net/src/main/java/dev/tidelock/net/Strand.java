@@ -4,28 +4,22 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /** See {@link Loop#strand}. */
 final class Strand implements Executor {
-
-    /** The time over which a strand's share of the time is averaged. */
-    private static final double MEMORY_NANOS = 250e6;
-
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unfinished = new AtomicInteger();
     private final Runnable batch = this::runBatch;
-    private final double busyShare;
+    private final Utilisation utilisation = new Utilisation();
+    private final DoubleSupplier busyShare;
     private final LongSupplier workClock;
     private final Executor whenLight;
     private final Executor whenBusy;
 
-    // Handed from each batch to the next by the count of unfinished tasks.
-    private double workedNanos;
-    private long workedUntilNanos = System.nanoTime();
-
     /** Each batch of tasks goes to one of the two executors, and the next only when it has ended. {@code workClock} times it, in nanoseconds. */
-    Strand(Executor whenLight, Executor whenBusy, double busyShare, LongSupplier workClock) {
+    Strand(Executor whenLight, Executor whenBusy, DoubleSupplier busyShare, LongSupplier workClock) {
         this.workClock = workClock;
         this.busyShare = busyShare;
         this.whenLight = whenLight;
@@ -41,7 +35,7 @@ final class Strand implements Executor {
     }
 
     private void schedule() {
-        (workedNanos > busyShare * MEMORY_NANOS ? whenBusy : whenLight).execute(batch);
+        (utilisation.share() > busyShare.getAsDouble() ? whenBusy : whenLight).execute(batch);
     }
 
     /** Runs the tasks that are waiting now. */
@@ -51,10 +45,7 @@ final class Strand implements Executor {
         for (int left = count; left > 0; left--) {
             Bugs.contain(tasks.remove());
         }
-        long tookNanos = workClock.getAsLong() - beganNanos;
-        long endedNanos = System.nanoTime();
-        workedNanos = workedNanos * Math.exp((workedUntilNanos - endedNanos) / MEMORY_NANOS) + tookNanos;
-        workedUntilNanos = endedNanos;
+        utilisation.add(workClock.getAsLong() - beganNanos);
         if (unfinished.addAndGet(-count) > 0) {
             schedule();
         }

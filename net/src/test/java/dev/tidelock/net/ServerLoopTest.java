@@ -78,7 +78,7 @@ class ServerLoopTest {
             Runnable waiting = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
             assertThat(threadAfter(two.strand(), waiting)).startsWith("loop");
 
-            Runnable work = ServerLoopTest::computeForATenthOfASecond;
+            Runnable work = () -> compute(100);
             assertThat(threadAfter(confined, work)).startsWith("loop");
             assertThat(threadAfter(two.strand(), work)).startsWith("strand");
             assertThat(threadAfter(free, work)).startsWith("strand");
@@ -87,10 +87,28 @@ class ServerLoopTest {
         }
     }
 
-    private static void computeForATenthOfASecond() {
+    @Test
+    void onTwoCoresAStrandThatIsNotHeavyLeavesOnlyACrowdedLoop() {
+        try (var two = ServerLoop.start(2)) {
+            assertThat(threadAfter(two.strand(), () -> compute(30))).startsWith("loop");
+
+            Executor strand = two.strand();
+            CompletableFuture.runAsync(() -> compute(30), strand).join();
+            var name = new CompletableFuture<String>();
+            Loop.Alarm nextCycle = two.alarm(() ->
+                    strand.execute(() -> name.complete(Thread.currentThread().getName())));
+            two.execute(() -> {
+                compute(200);
+                nextCycle.set(two.nowNanos());
+            });
+            assertThat(name.join()).startsWith("strand");
+        }
+    }
+
+    private static void compute(int millis) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long untilNanos =
-                threads.getCurrentThreadCpuTime() + Duration.ofMillis(100).toNanos();
+                threads.getCurrentThreadCpuTime() + Duration.ofMillis(millis).toNanos();
         while (threads.getCurrentThreadCpuTime() < untilNanos) {
             Thread.onSpinWait();
         }
