@@ -72,7 +72,14 @@ final class Answers {
                 Payload value = i < run.getValuesCount() ? new Payload(run.getValues(i), run.getOpaque()) : null;
                 bytes += value == null ? 0 : value.bytes().size();
                 window.settle(slot);
-                slot.early = new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), value, partition);
+                var completed = new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), value, partition);
+                // A slot is old, so the collector has to look at each one that has held an outcome, however briefly.
+                if (seq == settledThrough() + 1) {
+                    report(seq, completed);
+                    reportFrom = seq + 1;
+                } else {
+                    slot.early = completed;
+                }
             }
         }
         reportInOrder();
@@ -139,7 +146,7 @@ final class Answers {
                 lastWord(seq, slot.early);
             } else {
                 boolean mayHaveHappened = slot.everSent && !error.rulesOut(seq);
-                doubts += mayHaveHappened && slot.call != null ? 1 : 0;
+                doubts += mayHaveHappened && slot.awaited ? 1 : 0;
                 lastWord(seq, new Failure(seq, mayHaveHappened ? inDoubt : error));
             }
         }
@@ -187,30 +194,33 @@ final class Answers {
     private void reportInOrder() {
         reportFrom = Math.max(reportFrom, window.first());
         for (; reportFrom < window.next() && window.slot(reportFrom).settled; reportFrom++) {
-            Slot slot = window.slot(reportFrom);
-            Outcome.Completed completed = slot.early;
+            Outcome.Completed completed = window.slot(reportFrom).early;
             if (completed != null) {
-                lastWord(reportFrom, completed);
-                if (completed.value() == null) {
-                    window.release(slot);
-                }
+                report(reportFrom, completed);
             }
         }
     }
 
+    private void report(long seq, Outcome.Completed completed) {
+        lastWord(seq, completed);
+        if (completed.value() == null) {
+            window.release(window.slot(seq));
+        }
+    }
+
     private void tellUnknown(long seq, Slot slot, String reason) {
-        if (slot.mayTellUnknown() && slot.call != null) {
+        if (slot.mayTellUnknown()) {
             slot.toldUnknown = true;
-            listener.onUnknown(slot.call, new Outcome.Unknown(seq, reason));
+            listener.onUnknown(window.call(seq), new Outcome.Unknown(seq, reason));
         }
     }
 
     private void lastWord(long seq, Object word) {
         Slot slot = window.slot(seq);
-        if (slot.call != null) {
-            listener.onLastWord(seq, slot.call, word);
+        if (slot.awaited) {
+            listener.onLastWord(seq, window.call(seq), word);
+            window.forgetCall(seq);
         }
-        slot.call = null;
         slot.early = null;
     }
 

@@ -84,7 +84,7 @@ final class Takers implements Answers.Listener {
         }
         long seq = window.next();
         for (int left = spare(); left > 0; ) {
-            left -= window.slot(--seq).call == null ? 0 : 1;
+            left -= window.slot(--seq).awaited ? 1 : 0;
         }
         return seq;
     }
@@ -234,7 +234,7 @@ final class Takers implements Answers.Listener {
 
     private long oldestUnanswered() {
         long seq = window.first();
-        while (seq < window.next() && window.slot(seq).call == null) {
+        while (seq < window.next() && !window.slot(seq).awaited) {
             seq++;
         }
         return seq;

@@ -5,6 +5,7 @@ import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,6 @@ final class Window {
     static final class Slot {
         @Nullable
         Payload value;
-        /** Null once the caller has heard the last word. */
-        @Nullable
-        Call call;
         /** A completion that waits for earlier operations to be reported. */
         Outcome.@Nullable Completed early;
 
@@ -39,6 +37,10 @@ final class Window {
         /** When a put in flight was first sent. */
         long sentNanos;
 
+        /** Whether its caller has yet to hear the last word. */
+        boolean awaited;
+
+        boolean timedByCaller;
         boolean unsent;
         boolean everSent;
         boolean repeated;
@@ -66,7 +68,7 @@ final class Window {
 
         /** Only a caller that gave a timeout ever hears that an outcome is unknown. */
         boolean mayTellUnknown() {
-            return !settled && !toldUnknown && call != null && call.isTimed();
+            return !settled && !toldUnknown && awaited && timedByCaller;
         }
     }
 
@@ -74,6 +76,12 @@ final class Window {
 
     private final int limit;
     private Slot[] slots = {new Slot()};
+    /**
+     * By slot, while it is awaited. A busy process has millions of open takes in old slots, and each collection would have to visit
+     * them all if they referred to their young calls themselves.
+     */
+    private @Nullable Call[] calls = new Call[1];
+
     private long first = 1;
     private long next = 1;
     /** No operation below this is unsent. */
@@ -145,16 +153,33 @@ final class Window {
     }
 
     Slot slot(long seq) {
-        return slots[(int) seq & (slots.length - 1)];
+        return slots[place(seq)];
+    }
+
+    /** Only while the operation is {@linkplain Slot#awaited awaited}. */
+    Call call(long seq) {
+        return Objects.requireNonNull(calls[place(seq)]);
+    }
+
+    /** Its caller has heard the last word. */
+    void forgetCall(long seq) {
+        slot(seq).awaited = false;
+        calls[place(seq)] = null;
+    }
+
+    private int place(long seq) {
+        return (int) seq & (slots.length - 1);
     }
 
     void add(@Nullable Payload value, Call call) {
         if (next - first == slots.length) {
             grow();
         }
+        calls[place(next)] = call;
         Slot slot = slot(next++);
         slot.value = value;
-        slot.call = call;
+        slot.awaited = true;
+        slot.timedByCaller = call.isTimed();
         slot.submittedNanos = call.startNanos;
         slot.timeoutNanos = call.timeoutNanos;
         slot.everSent = false;
@@ -309,10 +334,14 @@ final class Window {
 
     private void grow() {
         Slot[] larger = new Slot[slots.length * 2];
+        @Nullable Call[] largerCalls = new Call[larger.length];
         for (long seq = first; seq < next; seq++) {
-            larger[(int) seq & (larger.length - 1)] = slot(seq);
+            int place = (int) seq & (larger.length - 1);
+            larger[place] = slot(seq);
+            largerCalls[place] = calls[place(seq)];
         }
         Arrays.setAll(larger, i -> larger[i] == null ? new Slot() : larger[i]);
         slots = larger;
+        calls = largerCalls;
     }
 }
