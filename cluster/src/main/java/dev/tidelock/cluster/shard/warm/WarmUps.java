@@ -52,6 +52,9 @@ public final class WarmUps {
     /** A server that has written this many records as a leader has compiled its code. */
     private static final int WARM_RECORDS = 1_000;
 
+    /** One that has written so many bytes has load of its own, which a drill would only slow. Its records may be few and large. */
+    private static final long WARM_BYTES = 8L << 20;
+
     private record Request(int shard, long appliedIndex) {}
 
     private static final Method<Request, Boolean> WARM_UP = new Method<>("warm-up", Request.class, Boolean.class);
@@ -139,8 +142,8 @@ public final class WarmUps {
         loadComes = true;
         synchronized (this) {
             long terms = tally.terms.sum();
-            // A real takeover needs the processor, and warms the same code.
-            BooleanSupplier mustStop = () -> tally.terms.sum() != terms || Waiting.stopping();
+            // A real takeover or real load needs the processor, and warms the same code.
+            BooleanSupplier mustStop = () -> tally.terms.sum() != terms || !isCold() || Waiting.stopping();
             drilled = drilled.plus(drillUntilCompiled(budget.minus(drilled), mustStop));
         }
     }
@@ -177,7 +180,7 @@ public final class WarmUps {
     }
 
     private boolean isCold() {
-        return tally.records.sum() < WARM_RECORDS;
+        return tally.records.sum() < WARM_RECORDS && tally.recordBytes.sum() < WARM_BYTES;
     }
 
     /** Completes when the server's copy has applied all that this one has now, and has warmed up. */
