@@ -10,7 +10,7 @@ Three wrong answers of 0.6.0 had one root: [a cancel in a mesh](bugs/cancel-miss
 | Option | Verdict |
 |---|---|
 | All in its region, as for a `lossy` | Right, but a bag before pools and one far queue would pay a negotiation for each take. That queue's staleness holds back all requests alike, and so passes none. |
-| Have the search ask the far half before it passes an item | It keeps the split, but is not exact: a far take can be answered between the question and the step. Not built. |
+| Have the search ask the far half before it passes an item | It keeps the split, but a far take can be answered between the question and the step. It was [built later](asked-splits.md), for `durability: site`. |
 | Those that not each of its steps needs, in a region that can tell items apart | Chosen. `Companions` finds the nodes that always flow with the rack's output. A fifo that merges with another at such a node is not needed by each step, which a tester had to point out. |
 
 ## When needs and rules conflict

@@ -1,31 +1,54 @@
 #!/usr/bin/env python3
 """A queue whose reader is placed with copies at three sites survives the loss of one site.
 
-A `lossy` with `durability: site` at c feeds a fifo that is read at site a, with the default durability. Five items
-pass into it, and then the three servers of c die. The reader at a must still get them. The control has a sync for
-the lossy.
+A `lossy` with `durability: site` at c feeds a fifo of five places that is read at site a, with the default durability.
+Of seven items, five pass into it, and then the three servers of c die. The reader at a must still get them. With
+--fault cut, c is cut off before the first five are put, and must run on. With --old, that release deploys and fills
+the connector, which is then only upgraded.
 """
 
 import json
 import time
+from pathlib import Path
 
-from harness.cluster import Verdict, options, run, say
+from harness import cluster as library
+from harness.cluster import Verdict, options, require, run, say, until
 from harness.sites import Sites
 
-ARGS = options(control=False)
-BODY = f"""(in, out) {{ {"sync" if ARGS.control else "lossy"}(in, x) fifo<100>(x, out) }}"""
+ARGS = options(fault=("kill", "cut"), old="")
+BODY = "(in, out) { lossy(in, x) fifo<5>(x, out) }"
 RULES = [{"nodes": "out", "site": "a"}, {"nodes": "*", "site": "c", "durability": "site"}]
 
 
+def put(c: Sites, numbers: range) -> None:
+    for number in numbers:
+        c.put("yard/in", "w", number, number).check()
+
+
 def case() -> Verdict:
+    this = library.TIDELOCK
+    library.TIDELOCK = Path(ARGS.old) if ARGS.old else this
     with Sites("--sites", "c,a,b", size=7, heap="256m") as c:
         deploy = c.try_deploy("yard", BODY, rules=json.dumps(RULES))
-        say(deploy.text)
-        if deploy.code in (1, 2):
-            return True, "the deploy was refused"
-        for number in range(1, 6):
-            c.put("yard/in", "w", number, number).check()
+        require(deploy.code == 0, deploy.text)
+        if ARGS.fault == "cut":
+            time.sleep(2)
+            c.partition("c", "a,b")
+            time.sleep(3)
+        put(c, range(1, 6))
+        if ARGS.fault == "cut":
+            c.heal()
+        put(c, range(6, 8))
         time.sleep(2)
+        if ARGS.old:
+            c.down()
+            library.TIDELOCK = this
+            c.up().check()
+            for times in 1, 2:
+                until(lambda n=times: sum(s.log.read_text().count("anew") for s in c.servers) >= n, 20)
+                require(until(lambda: c.cli("status", "--check").code == 0, 60), "the cluster did not become healthy")
+                c.cli("upgrade", "--finish", "--yes")
+            c.call("status", {}, 1)  # This ends a connection to the earlier process.
         say(c.cli("status", "yard").text)
         for server in 0, 3, 6:
             c.stop(server, "kill")

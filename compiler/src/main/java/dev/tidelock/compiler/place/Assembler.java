@@ -73,8 +73,8 @@ final class Assembler {
         wireCounts = new int[wiring.regionCount];
     }
 
-    Plan assemble(String name, long deployment, boolean inheritsDeadLetters) {
-        BufferPlaces bufferPlaces = new BufferPlaces(wiring, chains, shards, nodeShards);
+    Plan assemble(String name, long deployment, boolean inheritsDeadLetters, int level) {
+        BufferPlaces bufferPlaces = new BufferPlaces(wiring, chains, shards, nodeShards, level);
         wiring.connector.ports().forEach(this::addPort);
         AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
         for (Channel channel : wiring.connector.channels()) {
@@ -157,7 +157,7 @@ final class Assembler {
     private void addBuffer(Chains.Chain chain, BufferPlaces places) {
         int writerShard = nodeShards[chain.from()];
         int readerShard = nodeShards[chain.to()];
-        if (!chains.maySplit(chain)) {
+        if (!places.isSplit(chain)) {
             writerShard = places.shardOf(chain);
             readerShard = writerShard;
         }

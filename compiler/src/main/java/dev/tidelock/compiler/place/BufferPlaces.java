@@ -2,6 +2,7 @@ package dev.tidelock.compiler.place;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.compiler.DisjointSets;
 import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,13 +35,17 @@ final class BufferPlaces {
     /** For each keyed buffer that is tied, one of its regions. */
     private final IdentityHashMap<Channel, Integer> tiedTo = new IdentityHashMap<>();
 
+    private final Set<Chains.Chain> split = Sets.newIdentityHashSet();
+
     /** It moves nodes. */
-    BufferPlaces(Wiring wiring, Chains chains, Shards shards, int[] nodeShards) {
+    BufferPlaces(Wiring wiring, Chains chains, Shards shards, int[] nodeShards, int level) {
         this.wiring = wiring;
         this.shards = shards;
         this.nodeShards = nodeShards;
         needs = chains.needs();
         ties = new DisjointSets(wiring.regionCount);
+        chains.all().stream().filter(chains::maySplit).forEach(split::add);
+        splitWhereAsked(chains, level);
         List<Channel> keyed = wiring.keyedBuffers();
         for (Channel buffer : keyed) {
             List<Integer> nodes = Stream.concat(
@@ -50,7 +56,7 @@ final class BufferPlaces {
             nodes.stream().findFirst().ifPresent(node -> tiedTo.put(buffer, wiring.region(node)));
         }
         List<Chains.Chain> tiedChains = chains.all().stream()
-                .filter(chain -> !chains.maySplit(chain) && needs.forbidsCut(anchor(chain)))
+                .filter(chain -> !isSplit(chain) && needs.forbidsCut(anchor(chain)))
                 .toList();
         tiedChains.stream()
                 .filter(chain -> needs.forbidsCut(chain.to()))
@@ -70,6 +76,13 @@ final class BufferPlaces {
         keyed.stream()
                 .filter(buffer -> ((Primitive.Keyed) buffer.primitive()).servesByName())
                 .forEach(buffer -> nodeShards[buffer.outputs().getFirst()] = shardOf(buffer));
+        // A region that has moved may have left the site of a fifo's other end.
+        splitWhereAsked(chains, level);
+    }
+
+    /** If not, it lies on {@link #shardOf one shard}. */
+    boolean isSplit(Chains.Chain chain) {
+        return split.contains(chain);
     }
 
     int shardOf(Channel keyed) {
@@ -77,9 +90,18 @@ final class BufferPlaces {
         return region == null ? ownChoice(keyed) : tiedShard(region);
     }
 
-    /** For one that may not be split. It cuts the region at its other end, if that lies elsewhere. */
+    /** For one that is not split, which must survive whatever its reader does. It cuts the region of each end that lies elsewhere. */
     int shardOf(Chains.Chain whole) {
-        return nodeShards[anchor(whole)];
+        return shards.safer(nodeShards[anchor(whole)], nodeShards[whole.to()]);
+    }
+
+    private void splitWhereAsked(Chains chains, int level) {
+        if (level >= AskedSplits.LEVEL && split.size() < chains.all().size()) {
+            AskedSplits asked = new AskedSplits(wiring, chains, nodeShards, shards::onlySite);
+            chains.all().stream()
+                    .filter(chain -> asked.applyTo(chain.from(), chain.to()))
+                    .forEach(split::add);
+        }
     }
 
     private int anchor(Chains.Chain whole) {

@@ -33,13 +33,14 @@ public final class Planner {
      */
     public static Plan plan(
             String name, long deployment, Connector connector, List<PlacementRule> rules, List<ShardSlot> slots) {
-        return plan(name, deployment, connector, rules, slots, null, false);
+        return plan(name, deployment, connector, rules, slots, null, false, Integer.MAX_VALUE);
     }
 
     /**
      * Puts all regions that no rule touches on the shard {@code home} or, if that is null, wherever is best.
      *
      * @param inheritsDeadLetters whether a port for them needs a buffer even if this connector can add nothing to it
+     * @param level of the formats that the shards use
      */
     public static Plan plan(
             String name,
@@ -48,7 +49,8 @@ public final class Planner {
             List<PlacementRule> rules,
             List<ShardSlot> slots,
             @Nullable Integer home,
-            boolean inheritsDeadLetters) {
+            boolean inheritsDeadLetters,
+            int level) {
         ConnectorCheck.validate(connector);
         Shards shards = new Shards(slots);
         Wiring wiring = new Wiring(connector);
@@ -57,6 +59,6 @@ public final class Planner {
         Chains chains = new Chains(wiring, pins);
         int[] nodeShards = new RegionCutter(wiring, chains, pins, shards).nodeShards();
         new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest(home);
-        return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment, inheritsDeadLetters);
+        return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment, inheritsDeadLetters, level);
     }
 }

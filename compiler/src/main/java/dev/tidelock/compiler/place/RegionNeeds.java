@@ -71,6 +71,11 @@ final class RegionNeeds {
         return exactRegions.get(wiring.region(node)) || (harmless != null && !harmless.get(node));
     }
 
+    /** Whether a step of its region may rest on some buffer's being full or empty. */
+    boolean restsOnLacks(int node) {
+        return exactRegions.get(wiring.region(node)) || inEveryChoice.containsKey(wiring.region(node));
+    }
+
     boolean forbidsCut(int node) {
         return uncutRegions.get(wiring.region(node));
     }

@@ -39,6 +39,12 @@ final class Shards {
         return slot(shard).siteDurable();
     }
 
+    /** The site that has all of its copies, if one does. */
+    @Nullable
+    String onlySite(int shard) {
+        return isSiteDurable(shard) ? slot(shard).site() : null;
+    }
+
     /** A shard that survives whatever either of those does, and the first if it will do. Two single sites need one with copies at several. */
     int safer(int first, int second) {
         if (!isSiteDurable(first)) {

@@ -74,10 +74,68 @@ class NeedsTest {
         List<PlacementRule> rules =
                 List.of(new PlacementRule("far", "b", "site", false), new PlacementRule("*", "c", "site", false));
 
-        assertThat(Plans.buffers(Planner.plan("t", 1, Plans.compile(SORTED), rules, slots)))
-                .filteredOn(buffer -> buffer.name().equals("f->far"))
-                .singleElement()
-                .matches(buffer -> buffer.readerShard() < AT_ONE_SITE);
+        Connector connector = Plans.compile(SORTED);
+
+        assertThat(buffer(Planner.plan("t", 1, connector, rules, slots, null, false, 3), "f->far")
+                        .readerShard())
+                .isLessThan(AT_ONE_SITE);
+        assertThat(buffer(Planner.plan("t", 1, connector, rules, slots), "f->far"))
+                .returns(AT_ONE_SITE, Buffer::writerShard)
+                .returns(AT_ONE_SITE + 1, Buffer::readerShard);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lossy(in, x) sync(other, x)                | true
+            prioritymerger(in, other, x)               | true
+            lossy(in, x) delay<"1s", 9>(other, x)      | false
+            lossy(in, x) lossy(other, y) fifo1(y, x)   | false
+            """)
+    void aFifoBehindALossyAtOneSiteIsAsDurableAsItsReader(String before, boolean split) {
+        Connector connector = Plans.compile("t(in, other, out) { " + before + " fifo<9>(x, out) }");
+        List<ShardSlot> slots = new ArrayList<>(Plans.cluster(9));
+        slots.add(new ShardSlot(AT_ONE_SITE, "c", "m2", true, 0));
+        List<PlacementRule> rules = List.of(at("out", "a"), new PlacementRule("*", "c", "site", false));
+        Plan plan = Planner.plan("t", 1, connector, rules, slots);
+        Plan atLevel3 = Planner.plan("t", 1, connector, rules, slots, null, false, 3);
+
+        assertThat(List.of(plan, atLevel3))
+                .noneMatch(each -> buffer(each, "x->out").readerShard() == AT_ONE_SITE);
+        assertThat(isSplit(plan, "x->out")).isEqualTo(split);
+        assertThat(isSplit(atLevel3, "x->out")).isFalse();
+        assertThat(flaws(connector, plan)).isEmpty();
+        assertThat(flaws(connector, atLevel3, 3)).isEmpty();
+        assertThat(flaws(connector, atLevel3)).hasSize(split ? 1 : 0);
+        Plan atWriter = withBuffers(
+                plan, buffer -> new Buffer(buffer.name(), 9, List.of(), AT_ONE_SITE, AT_ONE_SITE, buffer.keyed()));
+        assertThat(flaws(connector, atWriter, 3)).singleElement().asString().startsWith("x->out lies at one site");
+    }
+
+    /** The engine asks the other half only in a region that is not cut. */
+    @Test
+    void whateverTheSitesNoFifoIsWeakerThanItsReaderOrSplitBesideACut() {
+        Connector connector = Plans.compile("""
+                t(in, tap, low, out, add, ask, got) {
+                  sync(in, m) lossy(m, x) fifo<9>(x, tap) fifo<9>(m, n) fifo<9>(n, h) prioritymerger(h, low, o) fifo<9>(o, out)
+                  lossy(add, y) fifo<9>(y, z) fifo<9>(y, w) sync(w, got) pool<"value", "true", 9>(z, never, ask, p) fifo1(p, got)
+                }""");
+        List<ShardSlot> slots = new ArrayList<>(Plans.cluster(9));
+        slots.add(new ShardSlot(AT_ONE_SITE, "c", "m2", true, 0));
+        Random random = new Random(1);
+        for (int round = 0; round < 500; round++) {
+            List<PlacementRule> rules = Stream.of("in", "m", "tap", "n", "low", "out", "add", "w", "ask", "got")
+                    .filter(_ -> random.nextInt(4) > 0)
+                    .map(node -> random.nextBoolean() ? new PlacementRule(node, "c", "site", false) : at(node, "a"))
+                    .toList();
+            Plan plan = Planner.plan("t", 1, connector, rules, slots);
+
+            assertThat(flaws(connector, plan)).as("%s", rules).isEmpty();
+            assertThat(Plans.fragments(plan))
+                    .as("%s", rules)
+                    .filteredOn(fragment -> fragment.ends().stream()
+                            .anyMatch(end -> end.lossy() && !end.kind().port() && isSplit(plan, end.name())))
+                    .allMatch(fragment -> fragment.cuts().isEmpty());
+        }
     }
 
     @Test
@@ -89,7 +147,7 @@ class NeedsTest {
         assertThat(flaws(connector, plan)).isEmpty();
         Plan split = withBuffers(
                 plan, buffer -> buffer.name().equals("f->far") ? new Buffer("f->far", 9, List.of(), 0, 1) : buffer);
-        assertThat(flaws(connector, split)).singleElement().asString().startsWith("f->far is split");
+        assertThat(flaws(connector, split, 3)).singleElement().asString().startsWith("f->far is split");
     }
 
     @ParameterizedTest
@@ -167,15 +225,22 @@ class NeedsTest {
     }
 
     private static boolean isSplit(Plan plan, String name) {
-        Buffer buffer = Plans.buffers(plan).stream()
+        return buffer(plan, name).writerShard() != buffer(plan, name).readerShard();
+    }
+
+    private static Buffer buffer(Plan plan, String name) {
+        return Plans.buffers(plan).stream()
                 .filter(each -> each.name().equals(name))
                 .findAny()
                 .orElseThrow();
-        return buffer.writerShard() != buffer.readerShard();
     }
 
     private static List<String> flaws(Connector connector, Plan plan) {
-        return UnsafePlaces.in(connector, plan, shard -> shard == AT_ONE_SITE);
+        return flaws(connector, plan, AskedSplits.LEVEL);
+    }
+
+    private static List<String> flaws(Connector connector, Plan plan, int level) {
+        return UnsafePlaces.in(connector, plan, shard -> shard == AT_ONE_SITE ? "c" : null, level);
     }
 
     private static Plan withBuffers(Plan plan, UnaryOperator<Buffer> change) {

@@ -123,6 +123,8 @@ abstract sealed class BufferHalf {
 
         boolean otherAwaitsShare;
 
+        final RoomQuestions roomQuestions = new RoomQuestions(this);
+
         private boolean mayRenumber;
         private boolean trustsCredit;
         private boolean heard;
@@ -143,6 +145,7 @@ abstract sealed class BufferHalf {
             addToWindow(-bytesInWindow);
             questions.forgetPeer();
             speak();
+            roomQuestions.forgetPeer();
         }
 
         @Override
@@ -171,6 +174,11 @@ abstract sealed class BufferHalf {
         @Override
         boolean isUnsettled() {
             return end.store.items().size() > 0 && (!heard || outOfStep);
+        }
+
+        /** Whether it knows by which numbers the reading half speaks of its items. */
+        boolean isInStep() {
+            return heard && !outOfStep;
         }
 
         /** Whether the reading half takes items now. */
@@ -350,6 +358,7 @@ abstract sealed class BufferHalf {
 
         private final Chore reportAgain = new Chore(context.timers.afterMillis(100), report::schedule);
         private final Runnable rewind = this::rewind;
+        final RoomAnswers roomAnswers = new RoomAnswers(this);
         private boolean rewinds;
 
         /** It has turned items away since it last said so. */

@@ -80,6 +80,13 @@ public final class Buffers {
         ((BufferHalf.Writing) half(credit.getBuffer())).receive(credit);
     }
 
+    public void receive(Messages.Room room) {
+        switch (half(room.getBuffer())) {
+            case BufferHalf.Writing writing -> writing.roomQuestions.hear(room);
+            case BufferHalf.Reading reading -> reading.roomAnswers.hear(room);
+        }
+    }
+
     /** Whether each half whose other half is at that neighbour has heard from it in this term. */
     public boolean haveHeard(int neighbour) {
         return halves.values().stream().allMatch(half -> half.peer != neighbour || half.compared);

@@ -47,6 +47,10 @@ final class FarUses {
         return true;
     }
 
+    boolean areInDoubt() {
+        return inDoubt;
+    }
+
     void released(int uses) {
         inDoubt = false;
         usesLeft -= uses;

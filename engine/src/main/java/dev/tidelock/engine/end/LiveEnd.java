@@ -371,6 +371,11 @@ public abstract class LiveEnd {
         return false;
     }
 
+    /** Null unless it is the writing half of a split buffer, and is certain only on the other half's word. */
+    public @Nullable FarHalf farHalf() {
+        return null;
+    }
+
     /** Whether its home can be asked if it {@link #mayHaveUnseen}. */
     public boolean answersQuestions() {
         return false;

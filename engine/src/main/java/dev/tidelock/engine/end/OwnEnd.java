@@ -104,6 +104,9 @@ public abstract class OwnEnd extends LiveEnd {
     /** Its coordinator will have tried again by then, unless the step is gone. */
     public void expectRetryWithin(long nanos) {}
 
+    /** The steps that may have used it unseen are over. */
+    public void noteUsesOver() {}
+
     /** That step has had its turn, or is gone. */
     public void needMet() {}
 

@@ -29,6 +29,7 @@ public final class RackLane extends Lane {
     private Rack.@Nullable Held chosen;
     private Rack.@Nullable Held suspect;
     private long given;
+    private long numberLimit = Rack.START;
 
     public RackLane(LiveEnd end, Primitive.Keyed definition) {
         super(end, 0);
@@ -46,6 +47,7 @@ public final class RackLane extends Lane {
     /** The end must be {@linkplain #refresh refreshed} and told afterwards, and likewise after {@link #remove}. */
     public Rack.Held add(long number, Value item) {
         Rack.Held held = rack.add(number, item);
+        numberLimit = Math.max(numberLimit, number + 1);
         if (end.listener != null) {
             end.listener.arrived(new Waiter(this, held));
         }
@@ -54,6 +56,7 @@ public final class RackLane extends Lane {
 
     public void remove(Rack.Held held) {
         rack.remove(held);
+        end.history.stirs += held.equals(chosen) ? 0 : 1;
         suspect = held.equals(suspect) ? null : suspect;
         if (end.listener != null) {
             end.listener.left(new Waiter(this, held));
@@ -68,11 +71,11 @@ public final class RackLane extends Lane {
     /** That step fires. It may have removed the item by another end already. */
     void give() {
         Rack.Held held = requireNonNull(chosen);
-        chosen = null;
         given++;
         if (rack.contains(held)) {
             requireNonNull(keeper).give(held);
         }
+        chosen = null;
     }
 
     /** See {@link Keeper#saveMisfits}. */
@@ -83,6 +86,11 @@ public final class RackLane extends Lane {
     /** An expression has failed on that item, which stays. */
     public void suspect(Rack.Held held) {
         suspect = held;
+    }
+
+    /** Its items have numbers below this, and later ones will not. */
+    public long numberLimit() {
+        return numberLimit;
     }
 
     public boolean isOldest(Rack.Held held) {

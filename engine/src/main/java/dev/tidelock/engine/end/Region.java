@@ -42,6 +42,9 @@ public abstract class Region {
         FOUND_NONE
     }
 
+    /** See {@link #backdateTo}. */
+    public static final long PRESENT = Long.MAX_VALUE;
+
     public final LivePart part;
     public final Context context;
     public final int id;
@@ -69,7 +72,9 @@ public abstract class Region {
     private final boolean readsItems;
     private final boolean hasRivalWriters;
     private final boolean hasRivalReaders;
+    private final boolean mayRelyOnHalves;
     private final Chore run;
+    private long backdatedTicket = PRESENT;
     private List<Consumer<Search>> awaitingRun = List.of();
     private List<Runnable> awaitingChange = List.of();
 
@@ -88,6 +93,8 @@ public abstract class Region {
         this.needsReasons = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
                 .anyMatch(atom -> Need.of(atom).contains(Need.EXACT_CREDIT));
+        this.mayRelyOnHalves = fragment.cuts().isEmpty()
+                && (needsReasons || fragment.ends().stream().anyMatch(end -> end.lossy() || end.isRack()));
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
@@ -188,6 +195,27 @@ public abstract class Region {
         return !own.fragment.cuts().isEmpty();
     }
 
+    /** Whether its steps may rest on a split buffer's being full. */
+    public boolean mayRelyOnHalves() {
+        return mayRelyOnHalves;
+    }
+
+    /** Its next steps may take effect as early as that ticket. To those who read its buffers, they are like steps that another shard decides. */
+    public void backdateTo(long ticket) {
+        backdatedTicket = ticket;
+        if (ticket == PRESENT) {
+            bufferEnds.forEach(OwnEnd::noteUsesOver);
+        }
+    }
+
+    public boolean backdates() {
+        return backdatedTicket != PRESENT;
+    }
+
+    public boolean mayBackdateTo(long ticket) {
+        return backdates() && backdatedTicket <= ticket;
+    }
+
     /** Whether its fragments keep no tree, and each sees only its neighbourhood. */
     public boolean isMesh() {
         return own.fragment.neighbourhood() != null;
@@ -247,6 +275,7 @@ public abstract class Region {
                 && !isSearching()
                 && !isResting()
                 && !awaitsDisk()
+                && !backdates()
                 && !holdsStepsBack();
     }
 

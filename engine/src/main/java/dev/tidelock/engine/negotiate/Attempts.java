@@ -117,7 +117,7 @@ final class Attempts {
 
     void noteNews(int end) {
         exhausted = false;
-        outdated |= hides(end) || found.get(end);
+        outdated |= hides(end) || found.get(end) || rackDoubts.holdStepsBack();
     }
 
     /** What decided the fate of earlier steps has changed. */
@@ -166,6 +166,7 @@ final class Attempts {
                 && attempted.isEmpty()
                 && view.waits.isIdle()
                 && absentRivals.isEmpty()
+                && view.halfDoubts.isIdle()
                 && !lender.isJudging();
     }
 
@@ -232,6 +233,10 @@ final class Attempts {
         hasFiredOwn |= lastWasOwn;
         hasFired = true;
         return true;
+    }
+
+    boolean passesItemOver(Step step) {
+        return view.hasRacks && rackDoubts.passingEnds(step).length > 0;
     }
 
     /** A rack whose step must wait is out of the search until there is news. */

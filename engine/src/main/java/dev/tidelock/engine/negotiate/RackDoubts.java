@@ -59,6 +59,11 @@ final class RackDoubts {
         return awaited;
     }
 
+    /** News of any end may then enable an older item. */
+    boolean holdStepsBack() {
+        return !waiting.isEmpty();
+    }
+
     /** The search has ended, and only those ends still have a step that waits. */
     void retain(IntPredicate waits) {
         if (!waiting.isEmpty()) {

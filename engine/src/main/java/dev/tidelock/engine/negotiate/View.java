@@ -30,6 +30,7 @@ final class View implements Ends {
     final Waits waits;
     final Blockages blockages;
     final Sleepers sleepers;
+    final HalfDoubts halfDoubts;
 
     final List<LiveEnd> bufferEnds;
     final boolean hasRacks;
@@ -66,6 +67,7 @@ final class View implements Ends {
         this.attempts = new Attempts(this, negotiation.absentRivals, negotiation.lender, negotiation.bidder());
         this.survey = new Survey(negotiation, this);
         this.waits = new Waits(region, this);
+        this.halfDoubts = new HalfDoubts(this, region);
     }
 
     int size() {

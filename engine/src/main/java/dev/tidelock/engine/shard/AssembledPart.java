@@ -353,6 +353,7 @@ final class AssembledPart {
             case BODY_NOT_SET -> {}
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
+            case ROOM -> buffers.receive(message.getRoom());
             default -> region(message.getRegion()).negotiation().receive(neighbour, message);
         }
     }

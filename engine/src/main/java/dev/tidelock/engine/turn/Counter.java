@@ -56,6 +56,8 @@ public enum Counter {
     /** Items of pools that were tested in vain for those. */
     MISFITS,
     OUTDATED_SEARCHES,
+    /** A step has waited for the other half of a split buffer to say that it is full. */
+    HALVES_ASKED,
     TREE_CHANGES,
     LINKS_LOST,
     PARCELS_PASSED,

@@ -100,7 +100,7 @@ final class ProgressOracle {
         List<List<End>> enabled = new ArrayList<>();
         for (State state : groups()) {
             Step step = new Step();
-            if (Automaton.of(state.fragments, state).next(step)) {
+            if (Automaton.of(state.fragments, state).next(step) && !state.passesOverInDoubt(step)) {
                 enabled.add(IntStream.range(0, step.uses())
                         .mapToObj(use -> state.ends.get(step.end(use)).end())
                         .toList());
@@ -261,8 +261,33 @@ final class ProgressOracle {
                     : !hasRoom(ends.get(index));
         }
 
+        /** Whether it is a writing half, and lacks a place that the other half, which is out of reach or in doubt, may have. */
+        private boolean lacksWord(int index) {
+            EndStore stored = ends.get(index);
+            End end = stored.end();
+            if (end.kind() != End.Kind.PUSH || end.node() == End.NO_NODE || stored.keyed() != null) {
+                return false;
+            }
+            Buffer buffer = buffer(end);
+            return buffer.writerShard() != buffer.readerShard()
+                    && (inDoubt.contains(end.name()) || !parts.containsKey(buffer.readerShard()))
+                    && !hasRoom(stored);
+        }
+
+        boolean passesOverInDoubt(Step step) {
+            return IntStream.range(0, ends.size()).anyMatch(this::lacksWord)
+                    && IntStream.range(0, step.uses()).map(step::end).anyMatch(end -> {
+                        Rack.Held pick = step.pick(end);
+                        return pick != null
+                                && pick.number != racked(ends.get(end)).firstKey();
+                    });
+        }
+
         @Override
         public boolean certain(int index) {
+            if (lacksWord(index)) {
+                return false;
+            }
             String name = ends.get(index).end().name();
             return !inDoubt.contains(name) && !clientsInDoubt.containsKey(name) && !mayBeLimited(index);
         }

@@ -229,9 +229,18 @@ public final class Simulation {
      * one has clients that poll, one has restores, and one has tiny limits.
      */
     public static Summary runRacks(long seed) {
+        return runWithMoreWriters(seed, Scenario::drawRacks);
+    }
+
+    /** As {@link #runRacks}, on a connector whose steps rest on a split buffer's being full. */
+    public static Summary runAtSites(long seed) {
+        return runWithMoreWriters(seed, SiteScenarios::draw);
+    }
+
+    private static Summary runWithMoreWriters(long seed, Function<SplittableRandom, Scenario> plain) {
         int course = Math.floorMod(seed, 6);
         Function<SplittableRandom, Scenario> draw =
-                course == 3 ? random -> Scenario.drawRacks(random).withTinyLimits(random) : Scenario::drawRacks;
+                course == 3 ? random -> plain.apply(random).withTinyLimits(random) : plain;
         return run(seed, Pace.ERRATIC, draw, simulation -> {
             World world = simulation.world;
             SplittableRandom random = simulation.random;

@@ -70,7 +70,15 @@ record Recipe(
                 running != null && running.buffers().stream().anyMatch(Layout.BufferPlace::holdsDeadLetters);
         Plan plan;
         try {
-            plan = Planner.plan(name, id, connector, slots.rules, slots.all(), home, deadLetters);
+            plan = Planner.plan(
+                    name,
+                    id,
+                    connector,
+                    slots.rules,
+                    slots.all(),
+                    home,
+                    deadLetters,
+                    edit.base().level());
         } catch (PlanException e) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }

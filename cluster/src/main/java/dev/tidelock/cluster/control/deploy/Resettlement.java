@@ -11,8 +11,10 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.place.UnsafePlaces;
 import dev.tidelock.net.Bugs;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,9 @@ public final class Resettlement {
     /** The ids of layouts that need nothing. A restore may bring others at any time. */
     private final Set<Long> safe = new HashSet<>();
 
+    /** At which they were judged. A higher one allows better places. */
+    private int level;
+
     public Resettlement(CatalogWriter writer, Deployer deployer) {
         this.writer = writer;
         this.deployer = deployer;
@@ -40,6 +45,10 @@ public final class Resettlement {
             Catalog catalog = writer.committed();
             if (catalog.whyStopped() != null) {
                 continue;
+            }
+            if (level != catalog.level()) {
+                level = catalog.level();
+                safe.clear();
             }
             List<Deployment> spread = catalog.deployments().stream()
                     .filter(row -> !row.isStopped() && row.layout().parts().size() > 1)
@@ -81,13 +90,17 @@ public final class Resettlement {
         if (definition == null) {
             return List.of();
         }
-        Set<Integer> atOneSite = new HashSet<>();
+        Map<Integer, String> onlySites = new HashMap<>();
         for (Layout.PartPlace part : layout.parts()) {
             Shard shard = writer.committed().shards().get(part.shard());
             if (shard != null && shard.siteDurable()) {
-                atOneSite.add(part.origin());
+                onlySites.put(part.origin(), shard.site());
             }
         }
-        return UnsafePlaces.in(definition.connector(), definition.plan(), atOneSite::contains);
+        return UnsafePlaces.in(
+                definition.connector(),
+                definition.plan(),
+                onlySites::get,
+                writer.committed().level());
     }
 }

@@ -140,7 +140,9 @@ public final class Bequest {
     /** On one shard, and with a buffer for dead letters. */
     static Definition define(Connector connector) {
         return new Definition(
-                connector, List.of(), Planner.plan("c", 1, connector, List.of(), SHARDS.subList(0, 1), null, true));
+                connector,
+                List.of(),
+                Planner.plan("c", 1, connector, List.of(), SHARDS.subList(0, 1), null, true, Integer.MAX_VALUE));
     }
 
     /** The names of its buffers and cells. */
