@@ -19,13 +19,13 @@ class SimulationTest {
 
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS * 98 / 100);
-        // These connectors have no jobs, mailboxes or pools, and few meshes. KeyedTest, MailboxTest, StuckRequestsTest
-        // and
-        // MeshTest must take those paths.
+        // These connectors have no jobs, mailboxes, pools or single sites, and few meshes. KeyedTest, MailboxTest,
+        // StuckRequestsTest, AskedSplitsTest and MeshTest must take those paths.
         assertThat(Maps.filterKeys(
                         seeds.totals(),
                         name -> !name.equals("uncounted_retries")
                                 && !name.equals("bids")
+                                && !name.equals("halves_asked")
                                 && !name.equals("misfits")
                                 && !name.startsWith("extents_")))
                 .containsKeys(Moments.all().toArray(String[]::new))
