@@ -1,13 +1,11 @@
 package dev.tidelock.net;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -28,21 +26,7 @@ public final class Sockets {
     /** In each group. They are few, so that each wakes to a batch of work. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
-    private static final int LARGEST_READ_BYTES = 256 << 10;
-
-    /** Together they take all that Linux lets a sender queue. */
-    private static final int READS_IN_A_CYCLE = 16;
-
     private Sockets() {}
-
-    /**
-     * For a connection that carries streams of items: each cycle of its loop empties the socket. An allocator that replaces a
-     * channel's own reads only once, which would limit the link by the length of that cycle. See journal/waits-between-servers.md.
-     */
-    public static RecvByteBufAllocator bulkReads(int leastBytes, int firstBytes) {
-        return new AdaptiveRecvByteBufAllocator(leastBytes, firstBytes, LARGEST_READ_BYTES)
-                .maxMessagesPerRead(READS_IN_A_CYCLE);
-    }
 
     public static EventLoopGroup newThreads(ThreadFactory factory, IoHandlerFactory handlers) {
         return new MultiThreadIoEventLoopGroup(THREADS, factory, handlers);

@@ -1,9 +1,9 @@
 package dev.tidelock.cli.proxy;
 
 import dev.tidelock.cli.proxy.Network.Link;
-import dev.tidelock.net.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -39,7 +39,9 @@ public final class FaultProxy implements AutoCloseable {
     /** Java's own selector rounds timers to whole milliseconds. */
     private static final boolean EPOLL = Epoll.isAvailable();
 
-    private static final RecvByteBufAllocator READ_SIZES = Sockets.bulkReads(4 << 10, 16 << 10);
+    /** By default it would read once for each wake-up, and megabytes would queue in the sockets. */
+    private static final RecvByteBufAllocator READ_SIZES =
+            new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(16);
 
     private static final int REQUEST_BYTES_MAX = 1024;
 

@@ -2,8 +2,8 @@ package dev.tidelock.net.tcp;
 
 import com.google.common.base.Throwables;
 import dev.tidelock.net.BbrRenewal;
-import dev.tidelock.net.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches exceptionCaught.
 abstract class Connection extends ByteToMessageDecoder {
     private static final long SLOW_HANDSHAKE_MILLIS = 8000;
+
+    /**
+     * Enough to empty a socket. An allocator that replaces a channel's own reads only once, which would limit the link by the
+     * length of the loop's cycle. See journal/waits-between-servers.md.
+     */
+    private static final int READS_IN_A_CYCLE = 16;
 
     final NettyTransport transport;
 
@@ -46,7 +52,8 @@ abstract class Connection extends ByteToMessageDecoder {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 512 << 10))
-                .setRecvByteBufAllocator(Sockets.bulkReads(16 << 10, 64 << 10));
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10)
+                        .maxMessagesPerRead(READS_IN_A_CYCLE));
     }
 
     abstract void greeted(Hello hello) throws IOException;
