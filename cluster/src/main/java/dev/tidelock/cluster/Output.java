@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
-/** The bulk of what this server sends: responses to gRPC clients, and records to followers. Any thread may call it. */
+/** The bulk of what this server sends: responses to gRPC clients, frames, and records to followers. Records count in full, even if others
+ * forward their items. Any thread may call it. */
 public final class Output {
     /**
      * The rate from which a reader is offered a feed. For measuring, 0 turns feeds off; the leader of a connector with
@@ -18,6 +19,7 @@ public final class Output {
 
     private final LongSupplier recordBytes;
     private final LongAdder clientBytes = new LongAdder();
+    private final LongAdder peerBytes = new LongAdder();
     private volatile long sampledAtNanos = Time.nanos();
     private volatile long bytesPerSecond;
     private long sampledBytes;
@@ -30,6 +32,11 @@ public final class Output {
     public void sentToClient(int bytes) {
         clientBytes.add(bytes);
         sampleIfDue();
+    }
+
+    /** For all but records. */
+    public void sentToPeer(int bytes) {
+        peerBytes.add(bytes);
     }
 
     public long clientBytes() {
@@ -51,7 +58,7 @@ public final class Output {
     private synchronized void sample() {
         long elapsedNanos = Time.nanos() - sampledAtNanos;
         if (elapsedNanos >= SAMPLE_NANOS) {
-            long bytes = clientBytes.sum() + FOLLOWERS * recordBytes.getAsLong();
+            long bytes = clientBytes.sum() + peerBytes.sum() + FOLLOWERS * recordBytes.getAsLong();
             bytesPerSecond = (long) ((bytes - sampledBytes) * 1e9 / elapsedNanos);
             sampledBytes = bytes;
             sampledAtNanos += elapsedNanos;

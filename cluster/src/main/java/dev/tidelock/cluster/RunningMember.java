@@ -30,6 +30,7 @@ import dev.tidelock.cluster.shard.backup.Loads;
 import dev.tidelock.cluster.shard.chunk.ChunkScrubber;
 import dev.tidelock.cluster.shard.copy.BacklogLimiter;
 import dev.tidelock.cluster.shard.copy.Copies;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.cluster.shard.loss.Recoveries;
 import dev.tidelock.cluster.shard.order.MoveOrders;
@@ -116,8 +117,12 @@ final class RunningMember implements Member {
                 config.proxy(),
                 levels));
         pieces.register(transport::close);
+        Tally tally = new Tally();
+        output = new Output(tally.recordBytes::sum);
+        var forwarding = new Forwarding(transport, view::get, output);
+        pieces.register(forwarding::close);
         Replication replication = Replication.start(
-                transport,
+                forwarding.forRecords(),
                 folder.disk(),
                 hardware.memory(folder.groups()),
                 folder.groups(),
@@ -137,7 +142,6 @@ final class RunningMember implements Member {
         Leaders leaders = new Leaders(transport, view);
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders, newestLevel);
-        Tally tally = new Tally();
         copies = new Copies(
                 transport,
                 replication,
@@ -146,14 +150,14 @@ final class RunningMember implements Member {
                 calls,
                 leaders,
                 tally,
+                forwarding,
                 controller,
                 new Recoveries(calls, leaderCalls),
                 this::isCleared,
                 () -> door);
         pieces.register(MemoryPlan.ofServer().watchShards(copies::heapBytes, copies::shareHeap)::run);
         pieces.register(copies.transfers()::close);
-        output = new Output(copies::recordBytes);
-        gauges = new Gauges(copies, tally, trends);
+        gauges = new Gauges(copies, tally, forwarding, trends);
         lastBackup = new LastBackup(folder);
         warmUps = new WarmUps(copies, calls, tally);
         ClientLocator clientLocator = new ClientLocator();

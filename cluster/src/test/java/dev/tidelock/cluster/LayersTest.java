@@ -27,7 +27,7 @@ class LayersTest {
             List.of("catalog"),
             List.of("clock", "memory", "slow"),
             // What each server runs. None of it knows the catalog's leader.
-            List.of("shard.route", "shard.chunk"),
+            List.of("shard.route", "shard.chunk", "shard.forward"),
             List.of("shard.state"),
             List.of("shard.host"),
             List.of("shard.loss"),

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
@@ -60,6 +61,11 @@ final class TestCluster implements AutoCloseable {
     private MemberConfig.Timing timing;
     private int expected;
     private List<String> founders;
+
+    static {
+        // No test sends as much as a busy server does.
+        System.setProperty(Forwarding.BUSY_PROPERTY, "0");
+    }
 
     /** Starts nothing yet. The first three servers are the founders. */
     TestCluster(Path directory, Duration replaceAfter, String... servers) {

@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public interface Turn {
     /** One byte of the host's, and then the record, which must exist. It makes no copy. */
     byte[] recordBehind(byte tag);
 
+    /** Where the record repeats the cargoes of this or earlier turns. */
+    List<Quotes> quotes();
+
     /** What {@link ShardState#applyOwn} needs of the turn. The rest can hold any number of values that are in no record. */
     Turn recordOnly();
 
@@ -26,5 +30,33 @@ public interface Turn {
     void onCommit();
 
     /** Bytes for {@link Engine#receive} at another shard. */
-    record Frame(int shard, ByteString bytes) {}
+    record Frame(int shard, ByteString bytes, List<Cargo> cargoes) {
+        public Frame(int shard, ByteString bytes) {
+            this(shard, bytes, List.of());
+        }
+    }
+
+    /** Bytes of a frame that a record will probably repeat. Those with the same number are the same, in whichever of the engine's frames. */
+    record Cargo(long number, int offset, int length) {}
+
+    /** The stretches that a record has of one cargo, in their order. */
+    record Quotes(long cargo, ImmutableIntArray places) {
+        public static final int INTS = 3;
+
+        public int count() {
+            return places.length() / INTS;
+        }
+
+        public int recordOffset(int quote) {
+            return places.get(INTS * quote);
+        }
+
+        public int cargoOffset(int quote) {
+            return places.get(INTS * quote + 1);
+        }
+
+        public int length(int quote) {
+            return places.get(INTS * quote + 2);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 package dev.tidelock.replication;
 
-import dev.tidelock.net.Transport;
+import dev.tidelock.net.Messenger;
 import dev.tidelock.replication.host.ReplicaEnvironment;
 import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.storage.Disk;
@@ -13,22 +13,22 @@ import java.util.function.BooleanSupplier;
 
 /** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
 public interface Replication extends AutoCloseable {
-    /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
+    /** Keeps each group in a folder under {@code directory}. The caller closes the messenger, after this. */
     static Replication start(
-            Transport transport, Disk disk, Path directory, ReplicationOptions options, Witnesses witnesses)
+            Messenger messenger, Disk disk, Path directory, ReplicationOptions options, Witnesses witnesses)
             throws IOException {
-        return start(transport, disk, MachineMemory.local(directory), directory, options, witnesses);
+        return start(messenger, disk, MachineMemory.local(directory), directory, options, witnesses);
     }
 
     static Replication start(
-            Transport transport,
+            Messenger messenger,
             Disk disk,
             MachineMemory memory,
             Path directory,
             ReplicationOptions options,
             Witnesses witnesses)
             throws IOException {
-        return new Replicas(ReplicaEnvironment.real(transport, disk, witnesses), directory, options, memory);
+        return new Replicas(ReplicaEnvironment.real(messenger, disk, witnesses), directory, options, memory);
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.load.Traffic;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 
 /** What work costs a machine, in cores. Only the ratios steer the balancer, apart from what counts as idle. See journal/balancing.md. */
 final class Costs {
@@ -78,13 +79,13 @@ final class Costs {
         return traffic.uses() * FOLLOWED_USE + traffic.carriedBytes() * (BYTE + LOGGED_BYTE) + fed(traffic) * BYTE;
     }
 
-    /** The bytes a second that a part's leader sends. Items cross a cut from where they were put. */
+    /** The bytes a second that a part's leader sends. Items cross a cut from where they were put, and each neighbour spares a busy leader one follower. */
     static double sentLeading(Traffic traffic, int neighbours) {
         double taken =
                 traffic.takes() == 0 ? 0 : traffic.clientBytes() * traffic.takes() / (traffic.puts() + traffic.takes());
-        return taken
-                - traffic.heavyBytes()
-                + traffic.carriedBytes() * (FOLLOWERS + (traffic.puts() == 0 ? 0 : Math.min(neighbours, 2)));
+        double logged = traffic.carriedBytes() * FOLLOWERS;
+        double alone = logged + (traffic.puts() == 0 ? 0 : traffic.carriedBytes() * Math.min(neighbours, 2));
+        return taken - traffic.heavyBytes() + Math.min(alone, Math.max(logged, 2.0 * Forwarding.BUSY_BYTES_PER_SECOND));
     }
 
     static double sentFollowing(Traffic traffic) {

@@ -16,6 +16,7 @@ public final class Channels {
     public static final int SERVICES = 6;
 
     public static final int REVISIONS = 7;
+    public static final int CARGO = 8;
 
     private Channels() {}
 }

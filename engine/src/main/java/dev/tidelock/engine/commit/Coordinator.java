@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.end.VoteTiming;
+import dev.tidelock.engine.link.SentCargoes;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -18,6 +19,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -65,6 +67,7 @@ public final class Coordinator {
     private final SecondLooks looks;
     private final Precedence precedence;
     private final RoomWaits roomWaits;
+    private final SentCargoes.Stream cargoStream = new SentCargoes.Stream();
     private final Map<Long, Round> undecided = new LinkedHashMap<>();
 
     /** Rounds that fell short. Their mirrors stay broken until the fragment has let go too, and offered afresh. */
@@ -406,6 +409,9 @@ public final class Coordinator {
         decisions.announce(round.id, round.prefix, routes, round.copyBytes());
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
+            if (round.cargo != null) {
+                context.links.cargoes.commit(round.cargo);
+            }
         }
         round.holds.subList(0, round.committedHolds).clear();
         if (round.isCutShort()) {
@@ -541,8 +547,7 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            relay.forward(round.close(
-                    reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies(), ballotBox));
+            sendPrepare(round);
             looks.closed(round);
             if (round.yetToVote.isEmpty()) {
                 reconsider();
@@ -560,6 +565,16 @@ public final class Coordinator {
                 region.schedule();
             });
         }
+    }
+
+    private void sendPrepare(Round round) {
+        List<Value> items = round.cargoItems();
+        Messages.Prepare prepare =
+                round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies(), ballotBox);
+        if (prepare.getCargo().size() > context.host.streamBytes() / 2) {
+            round.cargo = context.links.cargoes.send(cargoStream, round.id.number(), items, prepare.getCargo());
+        }
+        relay.forward(prepare);
     }
 
     private void watch() {

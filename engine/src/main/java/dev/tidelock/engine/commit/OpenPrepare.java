@@ -40,6 +40,10 @@ final class OpenPrepare {
         return itemBytes;
     }
 
+    List<Value> cargo() {
+        return cargo;
+    }
+
     /** To be called before the hold is acquired. */
     void add(Hold hold) {
         Share share =

@@ -11,6 +11,7 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.end.VoteTiming;
+import dev.tidelock.engine.link.SentCargoes;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
@@ -105,6 +106,9 @@ public final class Round {
 
     /** Its participants may be slow to acknowledge it. See {@link DeferredShares}. */
     boolean mayDefer;
+
+    /** Null while it is open, and if that is small. */
+    SentCargoes.@Nullable Sent cargo;
 
     boolean open = true;
     boolean decided;
@@ -311,6 +315,10 @@ public final class Round {
         }
         holds.add(hold);
         singleHolds += hold.steps();
+    }
+
+    List<Value> cargoItems() {
+        return requireNonNull(prepare).cargo();
     }
 
     Messages.Prepare close(boolean reliesOnBuffers, boolean traced, boolean mayKeep, BallotBox ballots) {

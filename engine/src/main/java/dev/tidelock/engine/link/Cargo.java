@@ -24,7 +24,7 @@ public final class Cargo {
     public static ByteString encode(List<Value> items) {
         int bytes = 0;
         for (Value item : items) {
-            bytes += fieldBytes(itemBytes(item));
+            bytes += encodedBytes(item);
         }
         byte[] encoded = new byte[bytes];
         CodedOutputStream out = CodedOutputStream.newInstance(encoded);
@@ -76,6 +76,15 @@ public final class Cargo {
             }
         }
         return Value.copyOf(data, opaque);
+    }
+
+    static int encodedBytes(Value item) {
+        return fieldBytes(itemBytes(item));
+    }
+
+    /** How many of those come before the item's own bytes. */
+    static int headBytes(Value item) {
+        return encodedBytes(item) - itemBytes(item) + fieldBytes(item.size()) - item.size();
     }
 
     private static int itemBytes(Value item) {

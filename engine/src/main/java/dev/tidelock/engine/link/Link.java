@@ -1,9 +1,11 @@
 package dev.tidelock.engine.link;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The conversation with one neighbouring shard. Within a session, messages arrive once and in order. A gap, the
@@ -143,8 +145,8 @@ final class Link {
         }
     }
 
-    void flush(long nowNanos, Links.Sender sender) {
-        outbox.flush(nowNanos, (messages, way) -> sender.send(peer, encode(messages, way)));
+    void flush(long nowNanos, Consumer<Turn.Frame> sender) {
+        outbox.flush(nowNanos, (messages, way) -> sender.accept(encode(messages, way)));
     }
 
     private void heard(long nowNanos) {
@@ -152,18 +154,21 @@ final class Link {
         nextHeartbeatNanos = nowNanos + Outbox.HEARTBEAT_NANOS;
     }
 
-    private ByteString encode(List<Messages.Message> messages, List<Integer> way) {
+    private Turn.Frame encode(List<Messages.Message> messages, List<Integer> way) {
         if (way.isEmpty()) {
-            return head(links.shard(), own, theirs, ++sent)
+            ByteString frame = head(links.shard(), own, theirs, ++sent)
                     .setOfferBytesRead(offers.tell())
                     .addAllMessages(messages)
                     .build()
                     .toByteString();
+            return new Turn.Frame(peer, frame, links.cargoes.in(frame, messages));
         }
         Label label = Label.along(way);
         address(label);
-        return label.attachTo(
-                Messages.Frame.newBuilder().addAllMessages(messages).build());
+        return new Turn.Frame(
+                peer,
+                label.attachTo(
+                        Messages.Frame.newBuilder().addAllMessages(messages).build()));
     }
 
     private void address(Label label) {

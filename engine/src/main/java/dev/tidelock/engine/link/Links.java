@@ -3,6 +3,7 @@ package dev.tidelock.engine.link;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
+import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.proto.Messages;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** A shard's links to its neighbours: one for each, shared by all regions and buffers. */
@@ -31,10 +33,7 @@ public final class Links {
         void receive(int peer, Messages.Message message);
     }
 
-    /** Takes the frames that are ready to go. */
-    public interface Sender {
-        void send(int peer, ByteString frame);
-    }
+    public final SentCargoes cargoes = new SentCargoes();
 
     private final int shard;
     private final long term;
@@ -118,8 +117,9 @@ public final class Links {
         links.values().forEach(link -> link.checkSilence(nowNanos));
     }
 
-    public void flush(long nowNanos, Sender sender) {
+    public void flush(long nowNanos, Consumer<Turn.Frame> sender) {
         links.values().forEach(link -> link.flush(nowNanos, sender));
+        cargoes.endTurn();
     }
 
     /** When a frame is next due, or {@code latestNanos} if that is sooner. */

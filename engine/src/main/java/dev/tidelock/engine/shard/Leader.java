@@ -114,9 +114,11 @@ final class Leader implements Engine {
             context.sweeping.drain();
         }
         List<Turn.Frame> frames = speak(nowNanos);
-        return context.recordDueNanos() <= nowNanos
-                ? new TurnResult(frames, context.journal.finishRecord(), context.takeAfterCommit())
-                : new TurnResult(frames, null, List.of());
+        if (context.recordDueNanos() > nowNanos) {
+            return new TurnResult(frames);
+        }
+        List<Turn.Quotes> quotes = context.journal.quotesOf(context.links.cargoes);
+        return new TurnResult(frames, context.journal.finishRecord(), quotes, context.takeAfterCommit());
     }
 
     @Override
@@ -125,13 +127,13 @@ final class Leader implements Engine {
             return relay(nowNanos);
         }
         work(nowNanos);
-        return new TurnResult(speak(nowNanos), null, List.of());
+        return new TurnResult(speak(nowNanos));
     }
 
     @Override
     public Turn relay(long nowNanos) {
         listen(nowNanos);
-        return new TurnResult(speak(nowNanos), null, List.of());
+        return new TurnResult(speak(nowNanos));
     }
 
     @Override
@@ -210,7 +212,7 @@ final class Leader implements Engine {
         context.closing.drain();
         context.timers.start(nowNanos);
         List<Turn.Frame> frames = new ArrayList<>();
-        context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
+        context.links.flush(nowNanos, frames::add);
         return frames;
     }
 }

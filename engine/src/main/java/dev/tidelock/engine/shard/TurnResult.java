@@ -8,7 +8,13 @@ import dev.tidelock.engine.store.WrittenRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-record TurnResult(List<Frame> frames, @Nullable WrittenRecord written, List<Runnable> afterCommit) implements Turn {
+record TurnResult(List<Frame> frames, @Nullable WrittenRecord written, List<Quotes> quotes, List<Runnable> afterCommit)
+        implements Turn {
+    /** For a turn with no record. */
+    TurnResult(List<Frame> frames) {
+        this(frames, null, List.of(), List.of());
+    }
+
     @Override
     public @Nullable ByteString record() {
         return written == null ? null : written.bytes();
@@ -21,7 +27,7 @@ record TurnResult(List<Frame> frames, @Nullable WrittenRecord written, List<Runn
 
     @Override
     public Turn recordOnly() {
-        return new TurnResult(List.of(), written, List.of());
+        return new TurnResult(List.of(), written, List.of(), List.of());
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /** The bytes of one record. Values stay where they are until its length is known, so each is copied once. */
 final class RecordBuffer {
@@ -51,12 +52,25 @@ final class RecordBuffer {
     }
 
     void write(Value bytes) throws IOException {
-        if (bytes.size() < LEAST_DEFERRED_BYTES) {
+        if (!defers(bytes)) {
             bytes.writeTo(out);
         } else {
             out.writeUInt32NoTag(bytes.size());
             deferred.add(new Deferred(out.getTotalBytesWritten() - start, bytes));
             deferredBytes += bytes.size();
+        }
+    }
+
+    static boolean defers(Value bytes) {
+        return bytes.size() >= LEAST_DEFERRED_BYTES;
+    }
+
+    /** Gives each with the offset that it will have in the record. */
+    void forEachDeferred(ObjIntConsumer<Value> action) {
+        int before = 0;
+        for (Deferred next : deferred) {
+            action.accept(next.bytes(), next.offset() + before);
+            before += next.bytes().size();
         }
     }
 

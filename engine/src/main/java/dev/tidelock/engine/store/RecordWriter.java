@@ -9,6 +9,7 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes effects as records, one record after another. */
@@ -53,6 +54,16 @@ public final class RecordWriter {
     /** Those of the record so far. */
     ValueTable values() {
         return values;
+    }
+
+    /** Whether the value is large enough for {@link #forEachPlaced}. */
+    public static boolean isPlaced(Value value) {
+        return RecordBuffer.defers(value);
+    }
+
+    /** Gives the values whose bytes are in the record so far, in their order and with their offsets. */
+    public void forEachPlaced(ObjIntConsumer<Value> action) {
+        bytes.forEachDeferred(action);
     }
 
     /** Lets the rest of the record refer to a value that its readers have there by now. The record must have begun. */

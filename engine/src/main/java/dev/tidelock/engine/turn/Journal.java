@@ -1,6 +1,8 @@
 package dev.tidelock.engine.turn;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.link.SentCargoes;
 import dev.tidelock.engine.store.Concatenation;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -179,6 +181,10 @@ public final class Journal {
 
     int size() {
         return record.size();
+    }
+
+    public List<Turn.Quotes> quotesOf(SentCargoes cargoes) {
+        return cargoes.quotesIn(record);
     }
 
     public WrittenRecord finishRecord() {

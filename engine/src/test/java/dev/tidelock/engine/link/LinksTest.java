@@ -31,10 +31,10 @@ class LinksTest {
     private void talk(int seconds, Links... peers) {
         for (int round = 0; round < 100 * seconds; round++) {
             nowNanos += TimeUnit.MILLISECONDS.toNanos(10);
-            stayer.flush(nowNanos, (_, frame) -> peers[0].receive(frame));
+            stayer.flush(nowNanos, frame -> peers[0].receive(frame.bytes()));
             for (Links peer : peers) {
                 peer.deliver(nowNanos);
-                peer.flush(nowNanos, (_, frame) -> stayer.receive(frame));
+                peer.flush(nowNanos, frame -> stayer.receive(frame.bytes()));
             }
             stayer.deliver(nowNanos);
         }

@@ -32,7 +32,7 @@ class ParcelsTest {
         }
 
         void flush() {
-            links.flush(nowNanos, (peer, frame) -> shards.get(peer).take(frame));
+            links.flush(nowNanos, frame -> shards.get(frame.shard()).take(frame.bytes()));
         }
 
         void take(ByteString frame) {
@@ -95,7 +95,7 @@ class ParcelsTest {
     @Test
     void aParcelAfterALostOneEndsTheSession() {
         shards.getFirst().links.sendAlong(TO_THE_END, message(7), Urgency.NOW);
-        shards.getFirst().links.flush(nowNanos, (_, _) -> {});
+        shards.getFirst().links.flush(nowNanos, _ -> {});
         send(TO_THE_END, 8, Urgency.NOW);
 
         assertThat(heard).containsExactly("1 loses 0");

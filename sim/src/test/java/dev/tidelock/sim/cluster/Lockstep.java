@@ -98,6 +98,8 @@ final class Lockstep {
         /** Runs each of its turns and each reading of a frame, so that a test can measure them. */
         Consumer<Runnable> meter = Runnable::run;
 
+        Consumer<Turn> onTurn = _ -> {};
+
         /** Its jobs run only when a test says so. */
         boolean jobsHeld;
 
@@ -155,6 +157,7 @@ final class Lockstep {
                 runJobs();
             }
             Turn turn = engine.turn(nowNanos());
+            onTurn.accept(turn);
             if (turn.record() != null) {
                 uncommitted.add(new Unsaved(turn, millis + saveMillis));
             }

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.chunk.ChunkHolders;
 import dev.tidelock.cluster.shard.chunk.ChunkTransfers;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.cluster.shard.loss.Losses;
@@ -79,6 +80,7 @@ public final class Copies implements ChunkHolders {
             Calls calls,
             Leaders leaders,
             Tally tally,
+            Forwarding forwarding,
             Copy.CatalogDuty duty,
             Recoveries recoveries,
             IntPredicate cleared,
@@ -97,7 +99,8 @@ public final class Copies implements ChunkHolders {
                 view,
                 calls,
                 leaders,
-                new Frames(transport, leaders, running::get, tally),
+                new Frames(transport, leaders, running::get, tally, forwarding),
+                forwarding,
                 transfers,
                 tally,
                 duty,
@@ -197,11 +200,6 @@ public final class Copies implements ChunkHolders {
             }
         }
         return bytes;
-    }
-
-    /** The bytes that this server has logged as a leader. */
-    public long recordBytes() {
-        return context.tally().recordBytes.sum();
     }
 
     /** Roughly what the copies hold of the heap, without their connectors. It may wait for them. */

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard.copy;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.chunk.ChunkTransfers;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.cluster.shard.loss.Recoveries;
 import dev.tidelock.cluster.shard.route.Leaders;
@@ -24,6 +25,7 @@ record CopyContext(
         Calls calls,
         Leaders leaders,
         Frames frames,
+        Forwarding forwarding,
         ChunkTransfers transfers,
         Tally tally,
         Copy.CatalogDuty duty,

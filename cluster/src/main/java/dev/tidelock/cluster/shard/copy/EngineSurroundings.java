@@ -4,6 +4,7 @@ import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
 import java.util.concurrent.Executor;
 
@@ -13,6 +14,11 @@ record EngineSurroundings(Copy copy, EngineTerms terms, HeapShare heap, CopyCont
     @Override
     public Group group() {
         return copy.group();
+    }
+
+    @Override
+    public Appender logFor(Turn turn) {
+        return context.forwarding().logFor(group(), copy.shard(), turn);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.tidelock.cluster.shard.copy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.rpc.Channels;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.cluster.shard.route.Leaders;
@@ -11,7 +13,8 @@ import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Carries frames between engines. A message is the two shards, the sender's term, and the frame. */
+/** Carries frames between engines. A message is the two shards, the sender's term, and the frame. If an errand for
+ * {@link Forwarding} comes before the frame, the first number is inverted. */
 final class Frames {
     private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
@@ -19,8 +22,15 @@ final class Frames {
     private final Leaders leaders;
     private final IntFunction<@Nullable Copy> copies;
     private final Tally tally;
+    private final Forwarding forwarding;
 
-    Frames(Transport transport, Leaders leaders, IntFunction<@Nullable Copy> copies, Tally tally) {
+    Frames(
+            Transport transport,
+            Leaders leaders,
+            IntFunction<@Nullable Copy> copies,
+            Tally tally,
+            Forwarding forwarding) {
+        this.forwarding = forwarding;
         this.transport = transport;
         this.leaders = leaders;
         this.copies = copies;
@@ -32,10 +42,14 @@ final class Frames {
         byte[] header = new byte[HEADER_BYTES];
         String server = address(fromShard, term, frame.shard(), header);
         if (server != null) {
+            ByteString errand = forwarding.errandFor(server, fromShard, term, frame);
+            if (!errand.isEmpty()) {
+                ByteBuffer.wrap(header).putInt(~frame.shard());
+            }
             transport.send(
                     server,
                     Channels.FRAMES,
-                    UnsafeByteOperations.unsafeWrap(header).concat(frame.bytes()));
+                    UnsafeByteOperations.unsafeWrap(header).concat(errand).concat(frame.bytes()));
         }
     }
 
@@ -71,14 +85,21 @@ final class Frames {
     private void receive(String from, byte[] message) {
         ByteBuffer header = ByteBuffer.wrap(message);
         int shard = header.getInt();
-        leaders.announced(header.getInt(), from, header.getLong());
+        int fromShard = header.getInt();
+        long term = header.getLong();
+        int offset = HEADER_BYTES;
+        if (shard < 0) {
+            shard = ~shard;
+            offset = forwarding.runErrand(from, fromShard, term, message, offset);
+        }
+        leaders.announced(fromShard, from, term);
         Copy copy = copies.apply(shard);
         EngineHost host = copy == null ? null : copy.host();
         if (host == null) {
             tally.framesDropped.increment();
             leaders.redirect(from, shard, copy == null ? null : copy.leader());
         } else {
-            host.receive(message, HEADER_BYTES);
+            host.receive(message, offset);
         }
     }
 }

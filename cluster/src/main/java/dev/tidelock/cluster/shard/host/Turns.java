@@ -126,14 +126,14 @@ final class Turns {
         return hasRoom() ? Math.min(gatheredAtNanos(), turnNanos) : gatheredAtNanos();
     }
 
-    void take(Appender group) {
+    void take(Function<Turn, Appender> log) {
         long began = nowNanos();
         pacing.received(began, inbox.runBatch(engine));
         Turn turn = engine.turn(nowNanos());
         sendFrames(turn);
         ByteString record = turn.record();
         if (record != null) {
-            append(group, new Appended(turn, record.size(), nowNanos()));
+            append(log.apply(turn), new Appended(turn, record.size(), nowNanos()));
             pacing.logged(began);
         }
         stirred = runAll(afterBatch);

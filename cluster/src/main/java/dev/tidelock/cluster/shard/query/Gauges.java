@@ -11,6 +11,7 @@ import dev.tidelock.cluster.shard.chunk.ChunkRepair;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.copy.CopyReport;
+import dev.tidelock.cluster.shard.forward.Forwarding;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.host.PartSample;
 import dev.tidelock.cluster.shard.host.Tally;
@@ -59,6 +60,7 @@ public final class Gauges {
 
     private final Copies copies;
     private final Tally tally;
+    private final Forwarding forwarding;
     private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
     // An engine counts from the start of its term; these go on across terms.
     private final Map<String, Long> engineTotals = new ConcurrentHashMap<>();
@@ -67,7 +69,8 @@ public final class Gauges {
     private final ConnectorCounters connectorCounters;
     private volatile Catalog catalog = Catalog.EMPTY;
 
-    public Gauges(Copies copies, Tally tally, Trends trends) {
+    public Gauges(Copies copies, Tally tally, Forwarding forwarding, Trends trends) {
+        this.forwarding = forwarding;
         this.connectorCounters = new ConnectorCounters(trends);
         this.copies = copies;
         this.tally = tally;
@@ -122,6 +125,15 @@ public final class Gauges {
                 counter("turn_seconds", "Time that engines spent in turns", seconds(tally.turnNanos.sum())),
                 counter("frames_sent", "Frames sent to other shards", tally.framesSent.sum()),
                 counter("frames_dropped", "Frames that found no leader or no room", tally.framesDropped.sum()),
+                counter(
+                        "forwarded_bytes",
+                        "Cargo passed on to other shards' followers",
+                        forwarding.forwardedBytes.sum()),
+                counter(
+                        "spared_bytes",
+                        "Bytes of records that others forwarded in this server's place",
+                        forwarding.sparedBytes.sum()),
+                counter("missed_cargoes", "Times that forwarded cargo did not come", forwarding.misses.sum()),
                 new Reading(
                         "catalog_version", "The catalog as known here", false, Map.of(), (double) catalog.version())));
         new TreeMap<>(engineTotals)
