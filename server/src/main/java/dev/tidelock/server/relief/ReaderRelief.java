@@ -29,6 +29,7 @@ public final class ReaderRelief {
     private static final int MOST_LAPSES = 3;
 
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(16);
 
@@ -39,6 +40,9 @@ public final class ReaderRelief {
         /** Reserves a follower, and has {@link #tick} called until {@link #giveBack}. Null if there is none. */
         @Nullable
         Feed reserve(long firstSeq, long bytesPerSecond);
+
+        /** For a feed that works, at its present rate: whether another follower has so much less to send that the reader should go there. */
+        boolean beginMove(long bytesPerSecond);
 
         void giveBack(boolean failed);
 
@@ -62,6 +66,7 @@ public final class ReaderRelief {
     private long firstNewSeq;
     private long firstFedSeq;
     private long troubledAtNanos;
+    private long reviewedAtNanos;
     private int lapses;
     private long restNanos = FIRST_REST_NANOS;
     private long restEndsNanos;
@@ -155,7 +160,7 @@ public final class ReaderRelief {
             return;
         }
         long nowNanos = nowNanos();
-        if (fed.isWithholding() && nowNanos - troubledAtNanos >= STEADY_NANOS) {
+        if (isSteady(fed, nowNanos)) {
             lapses = 0;
             restNanos = FIRST_REST_NANOS;
         }
@@ -169,10 +174,28 @@ public final class ReaderRelief {
             endFeed(true, nowNanos);
         } else if (!demand.isHigh(nowNanos)) {
             endFeed(false, nowNanos);
+        } else if (isSteady(fed, nowNanos)
+                && isDueForReview(nowNanos)
+                && surroundings.beginMove(demand.bytesPerSecond())) {
+            endFeed(false, nowNanos);
+            restEndsNanos = nowNanos;
         } else if (!announced && !fed.isEmpty() && nowNanos - answeredAtNanos >= LULL_NANOS) {
             announced = true;
             surroundings.announceCommits();
         }
+    }
+
+    private boolean isSteady(Unconfirmed fed, long nowNanos) {
+        return fed.isWithholding() && nowNanos - troubledAtNanos >= STEADY_NANOS;
+    }
+
+    /** A move has the leader send the reader's items for a moment, which one that is backed up cannot afford. */
+    private boolean isDueForReview(long nowNanos) {
+        if (nowNanos - reviewedAtNanos < REVIEW_NANOS) {
+            return false;
+        }
+        reviewedAtNanos = nowNanos;
+        return !surroundings.isBackedUp();
     }
 
     /**
@@ -201,6 +224,7 @@ public final class ReaderRelief {
         }
         unconfirmed = new Unconfirmed(this::send);
         troubledAtNanos = nowNanos;
+        reviewedAtNanos = nowNanos;
         lapses = 0;
         send(PortResponse.of(Response.newBuilder().setFeed(feed).build()));
     }

@@ -24,7 +24,7 @@ public final class Relief {
     public Relief(Venue venue, Metrics metrics) {
         this.venue = venue;
         this.metrics = metrics;
-        followers = new Followers(venue.self());
+        followers = new Followers(venue.self(), System::nanoTime);
     }
 
     /** Counts a response towards this server's load. */
@@ -113,10 +113,16 @@ public final class Relief {
         }
 
         @Override
+        public boolean beginMove(long bytesPerSecond) {
+            place = followers.resize(Objects.requireNonNull(place), bytesPerSecond);
+            return followers.beginMove(place, venue.directory().copies(shard));
+        }
+
+        @Override
         public void giveBack(boolean failed) {
             if (place != null && ticking != null) {
                 ticking.cancel(false);
-                followers.giveBack(place);
+                followers.giveBack(place, failed);
                 metrics.feedsOffered(-1);
                 lastFailed = failed ? place.server().id() : "";
                 place = null;

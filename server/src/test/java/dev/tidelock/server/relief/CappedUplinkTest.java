@@ -143,6 +143,11 @@ class CappedUplinkTest {
         }
 
         @Override
+        public boolean beginMove(long bytesPerSecond) {
+            return false;
+        }
+
+        @Override
         public void giveBack(boolean failed) {
             firstFedSeq = Long.MAX_VALUE;
         }

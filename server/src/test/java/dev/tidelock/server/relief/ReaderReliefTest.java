@@ -39,6 +39,7 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     private boolean backedUp;
     private boolean unlogged;
     private int announcements;
+    private int movesWanted;
 
     @Test
     void aHeavyReaderHearsNothingFromTheLeaderOnceItsFeedKeepsUp() {
@@ -59,6 +60,22 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         assertThat(offeredAtMillis).hasSize(1);
         flow(3_000, 400, 30);
         assertThat(reserved).isFalse();
+        assertEachItemReachedWithin(100);
+    }
+
+    @Test
+    void aSteadyReaderMovesToAnotherFollowerWithNoPauseUnlessItsLeaderIsBackedUp() {
+        backedUp = true;
+        movesWanted = 1;
+        flow(10_000, HEAVY, 30);
+        assertThat(offeredAtMillis).hasSize(1);
+
+        sent.clear();
+        backedUp = false;
+        flow(10_000, HEAVY, 30);
+
+        assertThat(offeredAtMillis).hasSize(2);
+        assertThat(sent).hasSizeLessThan(20);
         assertEachItemReachedWithin(100);
     }
 
@@ -265,6 +282,11 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         reserved = true;
         offeredAtMillis.add(nowMillis);
         return Feed.newBuilder().setServer("follower:1").setFirstSeq(firstSeq).build();
+    }
+
+    @Override
+    public boolean beginMove(long bytesPerSecond) {
+        return movesWanted > 0 && movesWanted-- > 0;
     }
 
     @Override
