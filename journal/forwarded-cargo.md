@@ -45,4 +45,14 @@ Dropping an early record at once would need no timer, but a follower that wakes 
 
 ## Measured
 
-TODO
+No run had a violation. Each figure is from one run, and times are in ms.
+
+**With small uplinks.** [A script](attempts/capped-uplinks.txt) gives each of nine servers 30 MB a second, and runs `hot-cut` for 8 s after 6 s of warm-up. The limits are 14,200 before and 27,200 after.
+
+| Offered | Before: completed; p50; p99 | After |
+|--:|---|---|
+| 12,000 | All; 28; 44 | All; 28; 43 |
+| 18,000 | 14,168; 1,868; 3,015 | All; 23; 32 |
+| 24,000 | 14,189; 3,129; 5,767 | All; 22; 32 |
+
+**Under faults.** [A script](../faults/saved/forwarded_cargo_under_faults.py) breaks both routes at once, pauses a follower, and kills a participant and then the coordinator. The broken routes cost one wait of 231, and no wait was over 293.
