@@ -314,20 +314,35 @@ public final class PortSession implements Session {
 
     @Override
     public void putAll(long firstSeq, List<Value> values, long timeoutNanos) {
-        if (lane != null && !catchingUp && timeoutNanos == NO_TIMEOUT && Admission.admitsPuts(lane, firstSeq, values)) {
-            lane.admitAll(this, firstSeq, values.size(), values);
+        int known = knownAmong(firstSeq, values.size());
+        if (known > 0) {
+            Session.super.putAll(firstSeq, values.subList(0, known), timeoutNanos);
+        }
+        long seq = firstSeq + known;
+        List<Value> rest = known == 0 ? values : values.subList(known, values.size());
+        if (lane != null && timeoutNanos == NO_TIMEOUT && Admission.admitsPuts(lane, seq, rest)) {
+            lane.admitAll(this, seq, rest.size(), rest);
         } else {
-            Session.super.putAll(firstSeq, values, timeoutNanos);
+            Session.super.putAll(seq, rest, timeoutNanos);
         }
     }
 
     @Override
     public void takeAll(long firstSeq, int count, long timeoutNanos) {
-        if (lane != null && !catchingUp && timeoutNanos == NO_TIMEOUT && Admission.admitsTakes(lane, firstSeq, count)) {
-            lane.admitAll(this, firstSeq, count, null);
+        int known = knownAmong(firstSeq, count);
+        Session.super.takeAll(firstSeq, known, timeoutNanos);
+        long seq = firstSeq + known;
+        int rest = count - known;
+        if (lane != null && timeoutNanos == NO_TIMEOUT && Admission.admitsTakes(lane, seq, rest)) {
+            lane.admitAll(this, seq, rest, null);
         } else {
-            Session.super.takeAll(firstSeq, count, timeoutNanos);
+            Session.super.takeAll(seq, rest, timeoutNanos);
         }
+    }
+
+    /** How many of these go one by one. A client's repeats begin with a few that the lane knows, and thousands of new ones may follow. */
+    private int knownAmong(long firstSeq, int count) {
+        return lane == null ? 0 : Math.clamp(lane.waiting.gap() - firstSeq, catchingUp ? Math.min(1, count) : 0, count);
     }
 
     @Override
