@@ -17,7 +17,7 @@
 #define OWN_ANSWER          7  /* a leader accepts only the answer to its own recovery */
 #define IDLE_PORT           8  /* until then the port refuses and prepares nothing */
 #define NO_ACKNOWLEDGEMENT  9  /* and the leader acknowledges no commit that it lacks */
-#define RESOLVED_FIRST     10  /* it asks for copies once the share in its log is resolved */
+#define RESOLVED_FIRST     10  /* it applies the copies once the share in its log is resolved */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -174,6 +174,8 @@ end:
     od
 }
 
+#define mayApplyCopies (recovering[leader] && (port.held == NONE || !has(RESOLVED_FIRST)))
+
 inline applyCopies(answer) {
     for (i : 1 .. ROUNDS) {
         if
@@ -215,12 +217,12 @@ end:
         checkOutcomes()
     }
     :: d_step {
-        recovering[leader] && !recoveryMessage[leader] && (port.held == NONE || !has(RESOLVED_FIRST)) ->
+        recovering[leader] && !recoveryMessage[leader] ->
         recoveryMessage[leader] = 1;
         recoveryMark[leader] = port.mark
     }
-    :: d_step { recovering[leader] && copiesMessage[leader] -> applyCopies(leader) }
-    :: d_step { recovering[leader] && leader > 0 && copiesMessage[leader - 1] && !has(OWN_ANSWER) -> applyCopies(leader - 1) }
+    :: d_step { mayApplyCopies && copiesMessage[leader] -> applyCopies(leader) }
+    :: d_step { mayApplyCopies && leader > 0 && copiesMessage[leader - 1] && !has(OWN_ANSWER) -> applyCopies(leader - 1) }
     od
 }
 

@@ -178,6 +178,13 @@ final class Ballots {
                 }));
     }
 
+    /** That chain has begun, so an earlier one of its shard will close no ballots. */
+    void noteTakeover(Chain next) {
+        if (areOpen() && coordinator() == next.shard() && requireNonNull(latest).term() < next.term()) {
+            recall();
+        }
+    }
+
     /** Messages may have been lost, and the coordinator may be another. */
     void noteNewWay() {
         flowing = false;

@@ -42,9 +42,15 @@ public final class CommitProtocol {
         participant.delayedShares.admit();
     }
 
-    /** A way to a coordinator may have opened. */
+    /** A way to a coordinator or a participant may have opened. */
     public void noteNewWay() {
         participant.noteNewWay();
+        coordinator.noteNewWay();
+    }
+
+    /** To be called in the first turn of a term. */
+    public void announceTakeover() {
+        coordinator.announceTakeover();
     }
 
     /** The part has stopped running. What is prepared or committed still finishes. */
@@ -74,6 +80,7 @@ public final class CommitProtocol {
             case VOTE -> coordinator.vote(round, route.getFirst(), notice);
             case LOOK -> participant.lookAgain(round, notice.getMayBind(), route.reversed());
             case DECISION -> participant.decided(round, notice, route.reversed());
+            case TAKEOVER -> participant.takenOver(round, notice.getCommitsList(), route.reversed());
             case ACKNOWLEDGEMENT -> coordinator.acknowledge(round, route.getFirst());
             case QUESTION -> coordinator.answer(round, route.reversed());
             case RECOVERY -> coordinator.returnCopies(round, notice);

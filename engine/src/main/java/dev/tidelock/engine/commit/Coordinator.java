@@ -288,6 +288,14 @@ public final class Coordinator {
         decisions.keep(commit, 0);
     }
 
+    void announceTakeover() {
+        decisions.announceTakeover();
+    }
+
+    void noteNewWay() {
+        earlyVotes.noteNewWay();
+    }
+
     public void lose(Piece piece) {
         undecided.values().stream()
                 .filter(round -> round.yetToVote.contains(piece))

@@ -8,8 +8,10 @@ import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.Cut;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +129,25 @@ final class Decisions {
         Kept entry = kept.get(round);
         int prefix = entry == null ? 0 : entry.prefix;
         context.afterCommit(() -> tell(round, route, prefix));
+    }
+
+    /**
+     * Answers all that the neighbours could ask about earlier terms. It needs no commit, since the term began with one: no earlier leader
+     * can decide anything more, and a later leader's rounds are not concerned.
+     */
+    void announceTakeover() {
+        Chain self = region.part.self;
+        RoundId termsFirst = new RoundId(region.id, self.shard(), self.term(), 0);
+        region.own.fragment.cuts().stream().map(Cut::neighbour).distinct().forEach(neighbour -> {
+            Messages.Notice.Builder notice =
+                    Wire.notice(Messages.Notice.Kind.TAKEOVER, termsFirst, List.of(self.shard(), neighbour), 0);
+            kept.forEach((round, entry) -> {
+                if (entry.routes.containsKey(neighbour)) {
+                    notice.addCommitsBuilder().setRound(Wire.round(round)).setPrefix(entry.prefix);
+                }
+            });
+            relay.forward(notice.build());
+        });
     }
 
     private void countCopies(long moreBytes) {

@@ -13,8 +13,11 @@ import dev.tidelock.engine.store.RoundId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** A coordinator's side of {@link Pledges}: it saves the shares that their participants may not have, and gives them back. */
 final class EarlyVotes {
@@ -22,15 +25,26 @@ final class EarlyVotes {
                     copy -> copy.round().term())
             .thenComparingLong(copy -> copy.round().number());
 
+    /** A link that stays up delivers an answer, but a part that has gone to sleep meanwhile drops it. */
+    private static final long ANSWER_STANDS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Region region;
     private final Relay relay;
 
     /** By shard, the latest term that has asked for copies. A pledge is to this term alone, so this need not be saved. */
     private final Map<Integer, Long> fences = new HashMap<>(0);
 
+    /** Neighbours' recoveries whose answers are on their way. They ask every 100 ms, and an answer may have megabytes. */
+    private final Set<Messages.Notice> answered = new HashSet<>(0);
+
     EarlyVotes(Region region, Relay relay) {
         this.relay = relay;
         this.region = region;
+    }
+
+    /** A link that has begun anew may have lost answers. */
+    void noteNewWay() {
+        answered.clear();
     }
 
     void fence(int shard, long participantTerm) {
@@ -76,7 +90,10 @@ final class EarlyVotes {
     void returnCopies(RoundId mark, Messages.Notice recovery) {
         List<Integer> routeBack = recovery.getRouteList().reversed();
         int participant = routeBack.getLast();
-
+        if (routeBack.size() == 2 && !answered.add(recovery)) {
+            return;
+        }
+        region.context.timers.after(ANSWER_STANDS_NANOS, () -> answered.remove(recovery));
         RecordWriter copies = new RecordWriter();
         region.part.store.prepareCopies().stream()
                 .filter(copy -> copy.round().region() == region.id

@@ -302,8 +302,40 @@ final class Participant {
     void copiesReturned(int coordinator, Messages.Notice answer) {
         PledgeRecovery recovery = recoveries.get(coordinator);
         if (recovery != null && recovery.isAnsweredBy(answer)) {
-            recoveries.remove(coordinator);
-            recovery.finish(answer.getCopies());
+            recovery.keep(answer.getCopies());
+            proceed(recovery);
+        }
+    }
+
+    private void proceed(PledgeRecovery recovery) {
+        if (recovery.canFinish()) {
+            recoveries.remove(recovery.coordinator());
+            recovery.finish();
+        } else {
+            recovery.askIfReady();
+        }
+    }
+
+    /** See {@link Decisions#announceTakeover}. */
+    void takenOver(RoundId termsFirst, List<Messages.Notice.Commit> commits, List<Integer> routeBack) {
+        RoundId lastCommit = null;
+        for (Messages.Notice.Commit commit : commits) {
+            RoundId round = Wire.roundId(region.id, commit.getRound());
+            lastCommit = lastCommit == null || round.isAfter(lastCommit) ? round : lastCommit;
+            Messages.Notice decision =
+                    Messages.Notice.newBuilder().setPrefix(commit.getPrefix()).build();
+            decided(round, decision, routeBack);
+        }
+        // A share that has its commit stays so, even if it still waits for one before it.
+        inDoubt.keySet().stream()
+                .filter(round -> round.shard() == termsFirst.shard() && round.term() < termsFirst.term())
+                .toList()
+                .forEach(round -> decided(round, Messages.Notice.getDefaultInstance(), routeBack));
+        ballots.noteTakeover(Chain.of(termsFirst));
+        PledgeRecovery recovery = recoveries.get(termsFirst.shard());
+        if (recovery != null && recovery.lacksNothing(termsFirst.term(), lastCommit)) {
+            recovery.keep(ByteString.EMPTY);
+            proceed(recovery);
         }
     }
 
@@ -483,7 +515,7 @@ final class Participant {
             acknowledge.run();
         }
         if (share.inherited || (inDoubt.isEmpty() && !recoveries.isEmpty())) {
-            recoveries.values().forEach(PledgeRecovery::askIfReady);
+            List.copyOf(recoveries.values()).forEach(this::proceed);
         }
         return true;
     }

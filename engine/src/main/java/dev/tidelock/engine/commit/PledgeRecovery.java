@@ -15,6 +15,7 @@ import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back from one coordinator the shares that an earlier leader of this shard voted for under its {@link Pledges}, and
@@ -30,6 +31,7 @@ final class PledgeRecovery {
     private final RoundId mark;
 
     private final List<PortEnd> ports = new ArrayList<>();
+    private @Nullable ByteString copies;
 
     // Only for ballots.
     private List<ClientLane> lanes = List.of();
@@ -60,6 +62,11 @@ final class PledgeRecovery {
         return answer.getParticipantTerm() == region.part.self.term() && answer.getBallotNumber() == lastBallot;
     }
 
+    /** Whether it is a recall that can bring no copy, since the coordinator's new term counts none of its ballots, and began with no later commit. */
+    boolean lacksNothing(long newTerm, @Nullable RoundId lastCommit) {
+        return lastBallot > 0 && mark.term() < newTerm && (lastCommit == null || !lastCommit.isAfter(mark));
+    }
+
     void add(Effect.Pledge pledge) {
         PortEnd port = (PortEnd) region.storedEnd(pledge.end());
         port.recovering = true;
@@ -67,10 +74,9 @@ final class PledgeRecovery {
         ports.add(port);
     }
 
-    /** The shares that the log has came first, so they must be resolved first. */
+    /** A recall lets the rounds finish that this leader has prepared. */
     void askIfReady() {
-        if (ports.stream().noneMatch(port -> port.isHeld() || port.hasLanesAside())
-                && lanes.stream().noneMatch(ClientLane::isHeld)) {
+        if (copies == null && lanes.stream().noneMatch(ClientLane::isHeld)) {
             region.context.count(Counter.PLEDGE_RECOVERIES);
             relay.askCoordinator(
                     Wire.notice(Messages.Notice.Kind.RECOVERY, mark)
@@ -80,9 +86,21 @@ final class PledgeRecovery {
         }
     }
 
+    /** They stay complete, since the coordinator counts no more votes of earlier leaders, and this one gives it none. */
+    void keep(ByteString returned) {
+        copies = returned;
+    }
+
+    /** The shares that the log has came first, so they must be resolved first. */
+    boolean canFinish() {
+        return copies != null
+                && lanes.stream().noneMatch(ClientLane::isHeld)
+                && ports.stream().noneMatch(port -> port.isHeld() || port.hasLanesAside());
+    }
+
     /** Applies the coordinator's copies and ends the pledges, all in one record. */
-    void finish(ByteString copies) {
-        RecordReader.read(copies, effect -> apply((Effect.PrepareCopy) effect));
+    void finish() {
+        RecordReader.read(requireNonNull(copies), effect -> apply((Effect.PrepareCopy) effect));
         for (PortEnd port : ports) {
             region.part.write(new Effect.Unpledge(port.store.index()));
             port.recovering = false;

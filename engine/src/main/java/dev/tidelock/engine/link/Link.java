@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /**
  * The conversation with one neighbouring shard. Within a session, messages arrive once and in order. A gap, the
  * host's suspicion or a new leader on either side ends the session, and both sides then say everything afresh. Only
- * progress depends on this; rounds are safe whatever happens to their messages.
+ * progress depends on this; rounds are safe whatever happens to their messages. A new leader's {@link Greeting} goes ahead of its first session.
  */
 final class Link {
     private static final int VERSION = 1;
@@ -21,18 +21,27 @@ final class Link {
     /** An earlier epoch wins over so long a silence: a shard that was put back from a backup, or recovered, may have one. */
     private static final long FORGET_EPOCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final Messages.Epoch UNKNOWN = Messages.Epoch.getDefaultInstance();
+
     final OfferWindow offers = new OfferWindow();
 
     private final Links links;
     private final int peer;
     private final Outbox outbox;
     private Messages.Epoch own;
-    private Messages.Epoch theirs = Messages.Epoch.getDefaultInstance();
+    private Messages.Epoch theirs = UNKNOWN;
     private long theirsHeardNanos;
     private long sent;
     private long received;
     private boolean up;
     private boolean silent;
+
+    /** The next frame is a greeting. */
+    private boolean greeting;
+
+    /** The peer may be in a session with this epoch on the strength of a greeting, though it has never been heard. */
+    private boolean greeted;
+
     private int unansweredHeartbeats;
     private long nextHeartbeatNanos;
 
@@ -71,7 +80,14 @@ final class Link {
                 offers.sent(message.getSerializedSize());
             }
             outbox.add(message, way, urgency);
+        } else if (greeting && Greeting.mayHave(message)) {
+            greeted = true;
+            outbox.add(message, List.of(peer), Urgency.NOW);
         }
+    }
+
+    void beginGreeting() {
+        greeting = true;
     }
 
     /**
@@ -101,13 +117,16 @@ final class Link {
                 return;
             }
             // As if the link were made anew.
-            theirs = Messages.Epoch.getDefaultInstance();
+            theirs = UNKNOWN;
             breakSession(nowNanos);
         }
         theirsHeardNanos = nowNanos;
         if (isAfter(frame.getSender(), theirs)) {
             theirs = frame.getSender();
             endSession(nowNanos);
+            if (frame.getMessagesCount() > 0 && frame.getReceiver().equals(UNKNOWN)) {
+                accept(frame, nowNanos);
+            }
         }
         if (!frame.getReceiver().equals(own) || frame.getSeq() <= received) {
             return;
@@ -117,6 +136,10 @@ final class Link {
             return;
         }
         received++;
+        accept(frame, nowNanos);
+    }
+
+    private void accept(Messages.Frame frame, long nowNanos) {
         heard(nowNanos);
         if (!up) {
             up = true;
@@ -138,14 +161,17 @@ final class Link {
         }
         boolean wasSilent = silent;
         silent = unansweredHeartbeats >= UNANSWERED_HEARTBEATS && links.suspects(peer);
-        if (silent && up) {
+        boolean wasUp = up;
+        if (silent && (up || greeted)) {
             breakSession(nowNanos);
-        } else if (silent && !wasSilent) {
+        }
+        if (silent && !wasSilent && !wasUp) {
             links.listener().linkStaysDown(peer);
         }
     }
 
     void flush(long nowNanos, Consumer<Turn.Frame> sender) {
+        greeting = false;
         outbox.flush(nowNanos, (messages, way) -> sender.accept(encode(messages, way)));
     }
 
@@ -177,6 +203,7 @@ final class Link {
 
     private void breakSession(long nowNanos) {
         own = links.newEpoch();
+        greeted = false;
         endSession(nowNanos);
     }
 

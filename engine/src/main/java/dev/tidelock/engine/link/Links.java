@@ -56,6 +56,11 @@ public final class Links {
         peers.forEach(peer -> links.computeIfAbsent(peer, absent -> new Link(this, peer, nowNanos)));
     }
 
+    /** What is sent until the next {@link #flush} may go as a {@link Greeting}. */
+    public void beginGreetings() {
+        links.values().forEach(Link::beginGreeting);
+    }
+
     /** Sends a message with the next frame, or drops it if the link is down. */
     public void send(int peer, Messages.Message message, Urgency urgency) {
         sendAlong(List.of(peer), message, urgency);

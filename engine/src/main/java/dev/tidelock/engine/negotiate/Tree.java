@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Greeting;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Chore;
@@ -43,6 +44,10 @@ final class Tree implements Overlay {
     private final Chore tell;
     private int rootRank;
     private List<Integer> path;
+
+    /** A root's new leader may be back before anybody has missed it. Those below must still ask it about their rounds. */
+    private long rootTerm;
+
     private final Shortcuts shortcuts;
 
     /** The neighbours above the parent that can be heard. */
@@ -58,6 +63,7 @@ final class Tree implements Overlay {
         this.shard = fragment.shard();
         this.rootRank = fragment.rank();
         this.path = List.of(shard);
+        this.rootTerm = region.part.self.term();
         this.tell = new Chore(region.context.reporting::add, this::tell);
         fragment.cuts().forEach(cut -> neighbours.add(cut.neighbour()));
     }
@@ -155,6 +161,7 @@ final class Tree implements Overlay {
         for (int neighbour : untold) {
             Messages.Standing.Builder standing = Messages.Standing.newBuilder()
                     .setRootRank(rootRank)
+                    .setRootTerm(region.context.host.level() >= Greeting.LEVEL ? rootTerm : 0)
                     .addAllPath(path)
                     .setAsks(!standings.containsKey(neighbour));
             region.send(neighbour, Messages.Message.newBuilder().setStanding(standing));
@@ -177,10 +184,12 @@ final class Tree implements Overlay {
         List<Integer> bestPath =
                 new ArrayList<>(best.map(Messages.Standing::getPathList).orElse(List.of()));
         bestPath.add(shard);
-        if (!bestPath.equals(path)) {
+        long bestTerm = best.map(Messages.Standing::getRootTerm).orElse(region.part.self.term());
+        if (!bestPath.equals(path) || bestTerm != rootTerm) {
             boolean newParent = parentIn(bestPath) != parent();
             List<Integer> oldPath = path;
             path = bestPath;
+            rootTerm = bestTerm;
             rootRank = best.map(Messages.Standing::getRootRank).orElse(ownRank);
             neighbours.forEach(this::greet);
             negotiation.commit.noteNewWay();

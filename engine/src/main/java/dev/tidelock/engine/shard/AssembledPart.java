@@ -272,6 +272,11 @@ final class AssembledPart {
         }
     }
 
+    void announceTakeover() {
+        live.partLocations.neighbours().forEach(this::greet);
+        cutRegions().forEach(region -> region.commit().announceTakeover());
+    }
+
     void greet(int neighbour) {
         live.clock.greet(neighbour);
         cutRegions().forEach(region -> region.negotiation().greet(neighbour));

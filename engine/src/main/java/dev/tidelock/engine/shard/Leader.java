@@ -32,6 +32,7 @@ final class Leader implements Engine {
 
     private final Parts parts;
     private final Context context;
+    private boolean begun;
 
     Leader(Store store, long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
         parts = new Parts(store, term, nowNanos, partMemory, halted);
@@ -205,6 +206,10 @@ final class Leader implements Engine {
         context.timers.start(nowNanos);
         parts.releaseHeld();
         context.links.deliver(nowNanos);
+        if (!begun) {
+            begun = true;
+            parts.announceTakeover();
+        }
     }
 
     private List<Turn.Frame> speak(long nowNanos) {

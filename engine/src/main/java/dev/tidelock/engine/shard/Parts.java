@@ -36,6 +36,7 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.history.Excerpt;
 import dev.tidelock.engine.history.StepHistory;
 import dev.tidelock.engine.keyed.KeyedBuffer;
+import dev.tidelock.engine.link.Greeting;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.move.Moves;
 import dev.tidelock.engine.part.Budget;
@@ -159,6 +160,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     void noteVacancy(long sinceNanos) {
         forEach(alive(), part -> part.keyed().forEach(buffer -> buffer.noteVacancy(sinceNanos)));
+    }
+
+    /** To be called in the term's first turn. */
+    void announceTakeover() {
+        if (context.host.level() >= Greeting.LEVEL) {
+            context.links.beginGreetings();
+            forEach(alive(), AssembledPart::announceTakeover);
+        }
     }
 
     void expectRedirects() {

@@ -12,6 +12,10 @@ class LinksTest {
     private long nowNanos;
 
     private static Links links(int shard, long term) {
+        return links(shard, term, false);
+    }
+
+    private static Links links(int shard, long term, boolean suspects) {
         Links.Listener deaf = new Links.Listener() {
             @Override
             public void linkUp(int peer) {}
@@ -22,7 +26,7 @@ class LinksTest {
             @Override
             public void receive(int peer, Messages.Message message) {}
         };
-        Links links = new Links(shard, term, deaf, _ -> false);
+        Links links = new Links(shard, term, deaf, _ -> suspects);
         links.keep(Set.of(1 - shard), 0);
         return links;
     }
@@ -49,6 +53,30 @@ class LinksTest {
 
         assertThat(restored.isUp(0)).isTrue();
         assertThat(stayer.isUp(1)).isTrue();
+    }
+
+    @Test
+    void aGreetingBeginsASessionThatItsDeafSenderEnds() {
+        Links deaf = links(1, 9, true);
+        deaf.beginGreetings();
+        deaf.send(
+                0,
+                Messages.Message.newBuilder()
+                        .setStanding(Messages.Standing.getDefaultInstance())
+                        .build(),
+                Urgency.NOW);
+        deaf.flush(nowNanos, frame -> stayer.receive(frame.bytes()));
+        stayer.deliver(nowNanos);
+        assertThat(stayer.isUp(1)).isTrue();
+
+        for (int beat = 0; beat < 5; beat++) {
+            nowNanos += Outbox.HEARTBEAT_NANOS;
+            deaf.deliver(nowNanos);
+            deaf.flush(nowNanos, frame -> stayer.receive(frame.bytes()));
+            stayer.deliver(nowNanos);
+        }
+
+        assertThat(stayer.isUp(1)).isFalse();
     }
 
     @Test

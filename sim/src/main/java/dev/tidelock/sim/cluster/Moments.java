@@ -154,6 +154,8 @@ final class Moments {
         if (notice.getKind() == Messages.Notice.Kind.VOTE && notice.getParticipantTerm() > 0) {
             return Talk.EARLY_VOTE;
         }
-        return Talk.valueOf(notice.getKind().name());
+        return notice.getKind() == Messages.Notice.Kind.TAKEOVER
+                ? Talk.ABORT
+                : Talk.valueOf(notice.getKind().name());
     }
 }

@@ -239,7 +239,7 @@ class OrderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 900, 1500, 2500, 10_000})
+    @ValueSource(ints = {0, 900, 1500, 1750, 2500, 10_000})
     void whichIsEnoughToHearOfAnOlderWriter(int vacantMillis) {
         assertThat(firstServedAfter(vacantMillis)).containsExactly(item(1));
     }
@@ -247,7 +247,7 @@ class OrderTest {
     /** Expected to fail, as the known issues say. */
     @Test
     void evenIfTheElectionLeavesNoRoundTrip() {
-        List<Value> taken = firstServedAfter(1750);
+        List<Value> taken = firstServedAfter(1790);
 
         assertThatThrownBy(() -> assertThat(taken).containsExactly(item(1))).isInstanceOf(AssertionError.class);
     }
