@@ -201,3 +201,7 @@ The balancer made 593 moves in that run and did not relieve them, since it evene
 The load machines' hosts explain little: 4% of their seconds had a p99 over 250 when the host took under 0.4 of a core, and 8% when it took over 1.6.
 
 At 400,000, kills of the hottest leaders cost 232 (`manifest`), 348 (`clearance`) and 926 (`gate`). Seconds without a fault had waits of 300 to 800 a few times a minute.
+
+## Halfway
+
+**Question.** Do a balancer that goes by connectors' waits, forwarded cargo and emptied sockets end those episodes? And what breaks when a site is cut off at the peak, or all power is lost?
