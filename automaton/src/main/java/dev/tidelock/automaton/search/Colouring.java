@@ -35,6 +35,7 @@ public final class Colouring {
         private int options;
         private int firstOption;
         private int unions;
+        private int operands;
         private @Nullable Failure failure;
         private boolean guessed;
         private long resultBytes;
@@ -55,8 +56,10 @@ public final class Colouring {
     final int[] nodeCause;
     /** The source or cell that a node's value came from, or none. */
     public final int[] origin;
-    /** Whether the item that a source gave has been looked at, so that another client's item might fare better. */
+    /** Whether the item that a source gave has been looked at. */
     public final boolean[] inspected;
+    /** Whether the way of the search has also turned on it, so that another of the source's items might fare better. */
+    final boolean[] decisive;
     /** The content after the step, for the cells of the rules that fire. */
     public final @Nullable Value[] nextCell;
 
@@ -82,11 +85,21 @@ public final class Colouring {
     private final IntList options = new IntList();
     private int firstOption;
 
+    /** The ends whose values rules have read. A result names only one as its origin, and may turn on all. */
+    private final IntList operands = new IntList();
+
+    private final boolean[] isOperand;
+
+    /** So many of the first operands are decisive. */
+    private int decisiveOperands;
+
     Colouring(Circuit circuit) {
         reads = new IntSet(circuit.atoms);
         mode = new int[circuit.atoms];
         atomCause = new int[circuit.atoms];
         inspected = new boolean[circuit.terminals];
+        decisive = new boolean[circuit.terminals];
+        isOperand = new boolean[circuit.terminals];
         nextCell = new Value[circuit.ends];
         writer = new int[circuit.nodes];
         nodeCause = new int[circuit.nodes];
@@ -133,6 +146,39 @@ public final class Colouring {
         if (end != Circuit.NONE) {
             inspected[end] = true;
             reads.add(end);
+        }
+    }
+
+    /** The source is about to give an item. */
+    void forgetItem(int source) {
+        inspected[source] = false;
+        decisive[source] = false;
+        isOperand[source] = false;
+    }
+
+    /** A rule reads a value that came from that end. */
+    void noteOperand(int end) {
+        if (end != Circuit.NONE) {
+            inspect(end);
+            isOperand[end] = true;
+            operands.add(end);
+        }
+    }
+
+    /** What the search does next turns on a value that came from that end. */
+    void turnOn(int end) {
+        if (end != Circuit.NONE) {
+            inspect(end);
+            decisive[end] = true;
+            if (isOperand[end]) {
+                turnOnOperands();
+            }
+        }
+    }
+
+    void turnOnOperands() {
+        for (; decisiveOperands < operands.size(); decisiveOperands++) {
+            decisive[operands.get(decisiveOperands)] = true;
         }
     }
 
@@ -207,6 +253,7 @@ public final class Colouring {
         mark.options = options.size();
         mark.firstOption = firstOption;
         mark.unions = causes.mark();
+        mark.operands = operands.size();
         mark.failure = failure;
         mark.guessed = guessed;
         mark.resultBytes = resultBytes;
@@ -233,6 +280,8 @@ public final class Colouring {
         options.truncate(mark.options);
         firstOption = mark.firstOption;
         causes.undo(mark.unions);
+        operands.truncate(mark.operands);
+        decisiveOperands = Math.min(decisiveOperands, mark.operands);
         failure = mark.failure;
         guessed = mark.guessed;
         resultBytes = mark.resultBytes;

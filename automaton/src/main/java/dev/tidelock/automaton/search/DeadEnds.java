@@ -61,7 +61,7 @@ final class DeadEnds {
         if (step == null) {
             return;
         }
-        if (!provesNothing && flow.colouring.inspected[seed]) {
+        if (!provesNothing && flow.colouring.decisive[seed]) {
             for (int i = 0; i < reads.size(); i++) {
                 addLack(reads.get(i));
             }

@@ -117,7 +117,7 @@ public final class Decision {
         int attempt = tries++;
         return switch (circuit.kind[atom]) {
             case SOURCE -> {
-                boolean worthTrying = attempt == 0 || flow.colouring.inspected[atom];
+                boolean worthTrying = attempt == 0 || flow.colouring.decisive[atom];
                 yield worthTrying && hasItem(attempt) ? attempt : Circuit.NONE;
             }
             case SPOUT -> attempt == 0 ? 0 : Circuit.NONE;

@@ -199,7 +199,7 @@ final class Flow {
     }
 
     void give(int source, Value item, int cause) {
-        colouring.inspected[source] = false;
+        colouring.forgetItem(source);
         write(circuit.firstOutput[source], item, source, cause);
     }
 
@@ -251,6 +251,7 @@ final class Flow {
      * @param origin the first of the ends that its arguments came from, or none
      */
     void expressionFailed(Evaluation failed, int origin, int cause, int node) {
+        colouring.turnOn(origin);
         if (colouring.failure != null && origin != Circuit.NONE) {
             return;
         }
@@ -419,12 +420,17 @@ final class Flow {
     private void evaluate(int atom, int node, int cause) {
         Value item = colouring.value(node);
         int origin = colouring.origin[node];
-        colouring.inspect(origin);
+        Expression expression = circuit.expression(atom);
+        if (circuit.kind[atom] == Kind.TRANSFORMER && expression.joinKeys() == null) {
+            // Any other item would go the same way, even if the expression failed on it.
+            colouring.inspect(origin);
+        } else {
+            colouring.turnOn(origin);
+        }
         if (View.unknown(item)) {
             passOrPostpone(atom, cause);
             return;
         }
-        Expression expression = circuit.expression(atom);
         Value result;
         try {
             if (circuit.kind[atom] == Kind.TRANSFORMER) {

@@ -93,7 +93,7 @@ final class RuleFiring {
                 int other = circuit.nodeOf[
                         circuit.firstWire[reader] + (match.right() == wanted ? match.left() : match.right())];
                 if ((match.left() == wanted || match.right() == wanted) && colouring.flows(other)) {
-                    colouring.inspect(colouring.origin[other]);
+                    colouring.turnOn(colouring.origin[other]);
                     wishCause = colouring.causes.union(colouring.atomCause[reader], colouring.nodeCause[other]);
                     return new Wish(
                             match.right() == wanted ? match.fromLeft() : match.fromRight(),
@@ -128,7 +128,9 @@ final class RuleFiring {
         flow.fail(colouring.causes.union(cause, colouring.nodeCause[node]), node);
     }
 
+    /** Only a guard that fails makes other items worth trying. */
     private void fail() {
+        colouring.turnOnOperands();
         flow.fail(cause, someNode());
     }
 
@@ -186,8 +188,8 @@ final class RuleFiring {
                     && (arrived == Circuit.NONE || arrived == match.left() || arrived == match.right())
                     && isMismatch(
                             match.fromLeft(), left, right, row.rule.inputs().size() == 2)) {
-                colouring.inspect(colouring.origin[left]);
-                colouring.inspect(colouring.origin[right]);
+                colouring.noteOperand(colouring.origin[left]);
+                colouring.noteOperand(colouring.origin[right]);
                 // The other inputs have no part in it, so their items are not tried again.
                 cause = colouring.causes.union(
                         cause, colouring.causes.union(colouring.nodeCause[left], colouring.nodeCause[right]));
@@ -255,8 +257,8 @@ final class RuleFiring {
         if (flow.offers.isFoundFor(colouring.origin[held], colouring.value(ask))) {
             return Truth.YES;
         }
-        colouring.inspect(colouring.origin[ask]);
-        colouring.inspect(colouring.origin[held]);
+        colouring.noteOperand(colouring.origin[ask]);
+        colouring.noteOperand(colouring.origin[held]);
         Fit fit = circuit.rules(atom).rows[0].matches.getFirst().fromLeft();
         return new Wish(fit, colouring.value(ask), true).isMetBy(colouring.value(held), flow.effort)
                 ? Truth.YES
@@ -277,8 +279,8 @@ final class RuleFiring {
         if (View.unknown(left) || View.unknown(right)) {
             return Truth.UNKNOWN;
         }
-        colouring.inspect(leftOrigin);
-        colouring.inspect(origin);
+        colouring.noteOperand(leftOrigin);
+        colouring.noteOperand(origin);
         return Items.same(left, right, flow.effort) ? Truth.YES : Truth.NO;
     }
 
@@ -314,7 +316,7 @@ final class RuleFiring {
                 unknown = argument;
             }
             unknownCell |= View.unknown(argument) && origin != Circuit.NONE && circuit.kind[origin] == Kind.CELL;
-            colouring.inspect(origin);
+            colouring.noteOperand(origin);
             suspect = flow.blame.first(suspect, origin);
         }
         origin = suspect;

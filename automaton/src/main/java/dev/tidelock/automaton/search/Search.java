@@ -173,7 +173,7 @@ public final class Search {
         for (int level = 1; level <= depth; level++) {
             Decision decision = decisions.get(level - 1);
             if (decision.amongOrigins() && decision.atom < colouring.inspected.length) {
-                colouring.inspect(decision.atom);
+                colouring.turnOn(decision.atom);
             }
         }
     }

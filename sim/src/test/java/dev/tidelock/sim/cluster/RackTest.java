@@ -54,6 +54,34 @@ final class RackTest {
         return causes.stream().map(Object::toString).toList();
     }
 
+    /** Any other pair would fail on the same lack, also behind an expression or a guard that passes. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "binop<\"[a, b]\">(b, t, out)",
+                "binop<\"[a, b]\">(b, t, m) transformer<\"value[0]\">(m, out)",
+                "both<\"a.size + b.size > 0\">(b, t, out)"
+            })
+    void bookingsThatNobodyReadsAreNotTriedInEveryPair(String joined) {
+        Lockstep cluster = new Lockstep(
+                BOOKING.formatted("bag<1000>").replace("binop<\"[a.id, b.id]\">(b, t, out)", joined)
+                        + " both<test:string>(a?, b?, out!) { #RBA {a, b, out} test(a, b), out = a }",
+                "");
+        List<Value> things =
+                IntStream.range(0, 60).mapToObj(id -> thing(id, "dry", 40)).toList();
+        Stream.of("berth", "truck").forEach(port -> cluster.open(port).putAll(things));
+        cluster.run(50);
+        cluster.host(0).nanosPerReading = 20_000;
+        cluster.open("in").putAll(things);
+        cluster.run(50);
+        Service reader = cluster.open("out");
+        reader.takeAll(things.size());
+        cluster.run(200);
+
+        assertThat(cluster.count("searches_aside")).isZero();
+        assertThat(reader.taken).hasSameSizeAs(things);
+    }
+
     @Test
     void aPoolGivesItsOldestItemThatFitsThroughAFailoverARestartAndAChange() throws IOException {
         Lockstep cluster = new Lockstep(POOL.formatted(FITS), "");

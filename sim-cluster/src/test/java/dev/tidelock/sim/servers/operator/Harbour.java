@@ -108,7 +108,6 @@ final class Harbour extends Resident {
                             .anyMatch(pool -> pool.stream().noneMatch(resource -> fits(request, resource))),
                     request + " waits, though each pool has something that fits");
             suppliers.forEach(supplier -> supplier.send(request.path("kind").asInt(), SIZES, PATIENCE));
-            takeBookings();
         }
         left = drain();
         for (int kind = 0; kind < KINDS; kind++) {
@@ -121,17 +120,11 @@ final class Harbour extends Resident {
             for (int writer = 0; writer < counts.length; writer++) {
                 for (long count = counts[writer]; count < Longs.max(counts); count++) {
                     writers().get(writer).send(kind, 0, PATIENCE);
-                    takeBookings();
                 }
             }
         }
         List<List<JsonNode>> lost = drain();
         require(lost.stream().allMatch(List::isEmpty), "a bag or pool has lost one of " + lost);
-    }
-
-    /** Bookings that pile up for lack of a reader make each search try every pair. See journal/bugs/unread-bookings-search-every-pair.md. */
-    private void takeBookings() {
-        while (reader.take(Duration.ofMillis(10)).outcome() == Outcome.COMPLETED) {}
     }
 
     /** Takes all the bookings that there are, checks them, and returns what each writer has put that is in none. */
