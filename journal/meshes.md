@@ -99,7 +99,7 @@ With as many servers on the machine for both sizes, 36 is no slower than 12. So 
 
 1. **Regions that keep the tree.** Priorities can depend on the whole region. Spouts and rules have steps without a source, and only a join's shard knows its room.
 2. **A turn is a whole round.** An end belongs to one coordinator at a time, and its pledge with it, so a rival's first round has no early vote. Small rings and grids are fair now, but their nearest writers were quicker under a root.
-3. **A line of fragments** has the same rivalry as a ring, and keeps the tree, whose messages were not to change.
+3. **A line of fragments** has the same rivalry as a ring. It kept the tree at first, and is [now chosen like a ring](bugs/lapsing-requests-wait-for-verdicts.md).
 4. **The bound is not proved.** A step yields only to older ones, but those may yield and return in turn. The simulator has not found a chain that breaks 2(k + 2) round trips, nor the promised six and sixteen where one or two fragments can decide.
 5. Clients that pipeline take turns by rounds, where a tree has them alternate step by step.
 6. No fragment of a mesh [folds](folds.md).

@@ -35,15 +35,15 @@ public final class Meshes {
     private Meshes() {}
 
     /**
-     * Makes meshes of the regions whose fragments compete for each end only a few at a time, if they form a cycle, or if a tree could leave
-     * steps waiting for a site that they do not need.
+     * Makes meshes of the regions whose fragments compete for each end only a few at a time, if most have no part in any one rivalry, or
+     * if a tree could leave steps waiting for a site that they do not need.
      */
     public static Plan whereTheyPay(Plan plan, List<ShardSlot> slots) {
         Set<Integer> atOneSite =
                 slots.stream().filter(ShardSlot::siteDurable).map(ShardSlot::id).collect(Collectors.toSet());
         return of(
                 plan,
-                region -> (hasCycle(region) && Rivalry.in(region).isLocal())
+                region -> Rivalry.in(region).isLocal()
                         || (region.stream()
                                         .anyMatch(fragment -> atOneSite.contains(fragment.shard())
                                                 && mayDecideForOthers(fragment, region))
@@ -76,11 +76,6 @@ public final class Meshes {
     static boolean hasOnlyLocalRules(Fragment fragment) {
         return fragment.atoms().stream()
                 .noneMatch(atom -> Need.of(atom.primitive()).contains(Need.ROOT));
-    }
-
-    /** The fragments are connected, so a tree would have one pair of neighbours fewer than fragments. */
-    private static boolean hasCycle(List<Fragment> region) {
-        return region.stream().mapToLong(Meshes::neighbours).sum() / 2 >= region.size();
     }
 
     private static long neighbours(Fragment fragment) {

@@ -33,6 +33,7 @@ public abstract class Lane {
     Lane next;
 
     private long free;
+    private boolean draining;
 
     /** The cursor when {@link #free} was counted. A verdict or a failed round moves it before the next count. */
     private long countedFrom;
@@ -96,6 +97,27 @@ public abstract class Lane {
 
     /** No step will serve the closing requests below that index, so they are to be refused. */
     public void dismiss(long limit) {}
+
+    /**
+     * Whether no further step is to begin with it. A client's requests are settled in order, so a closing one can be refused only once
+     * the rounds that hold earlier ones are over. A stream of steps would keep that from ever being so.
+     */
+    public boolean isDraining() {
+        return draining;
+    }
+
+    public void setDraining(boolean now) {
+        if (draining != now) {
+            draining = now;
+            end.region.report(this);
+            end.changed();
+        }
+    }
+
+    /** Whether a round that has used it is committed, and its home is yet to be told. */
+    public boolean awaitsAnnouncement() {
+        return false;
+    }
 
     /** Refuses the take at that index, if it is the first and no round holds it. */
     public void refuse(long index, String cause) {}

@@ -132,7 +132,7 @@ public abstract class Region {
      */
     public abstract boolean awaitsVerdict(Lane lane);
 
-    /** In a region that is not cut, has a closing lane dismissed or served, though the search for steps does not judge it. */
+    /** Has a closing lane dismissed or served, though the search for steps does not judge it, or rounds hold its first request. */
     public void askForVerdict(Lane lane) {}
 
     /** A request has had its place at the port since that ticket, and younger ones wait while its repeat is expected. */

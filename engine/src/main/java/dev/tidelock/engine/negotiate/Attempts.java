@@ -176,7 +176,7 @@ final class Attempts {
         if (view.hasRacks && awaitsDoubt(step)) {
             return false;
         }
-        boolean held = true;
+        boolean held = !usesDrainingLane(step);
         for (int index = 0; index < step.size(); index++) {
             held &= view.holds(view.end(step.involved(index)));
         }
@@ -300,6 +300,16 @@ final class Attempts {
     private boolean awaitsVerdict(Step step, int use) {
         Lane lane = lender.isJudging() ? view.finder.lane(step.end(use), step.choice(use)) : null;
         return lane != null && lender.awaitsVerdict(lane);
+    }
+
+    private boolean usesDrainingLane(Step step) {
+        for (int use = 0; use < step.uses(); use++) {
+            Lane lane = view.finder.lane(step.end(use), step.choice(use));
+            if (lane != null && lane.isDraining()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isOwed(int index) {

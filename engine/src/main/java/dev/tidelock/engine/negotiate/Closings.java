@@ -53,6 +53,10 @@ final class Closings {
         long askedTicket;
         long askedLimit = Long.MIN_VALUE;
 
+        /** Taken after that ticket, once those requests were seen to have a step. */
+        @Nullable
+        Census census;
+
         /** The count of the port's past reasons at which the rounds that it came against are over. */
         final int reasons;
 
@@ -78,6 +82,13 @@ final class Closings {
             heardNanos = lane.end.region.context.nowNanos;
             reasons = lane.end.pastReasons + lane.end.reasons;
         }
+
+        /** The requests before it have been settled. Those that were closing with them keep their dates. */
+        void follow(Closing earlier) {
+            askedTicket = earlier.askedTicket;
+            askedLimit = earlier.askedLimit;
+            census = earlier.census;
+        }
     }
 
     private final Negotiation negotiation;
@@ -91,7 +102,11 @@ final class Closings {
     private final SequencedMap<Lane, Closing> closing = new LinkedHashMap<>(0);
     private final Set<Lane> untold = new LinkedHashSet<>(0);
 
+    /** Those that are {@linkplain Lane#isDraining draining} for a verdict from here. */
+    private final Set<Lane> draining = new LinkedHashSet<>(0);
+
     private final LostFragments lost;
+    private final Chore judgeOnceSaved;
     private final Chore judgeLater;
 
     /** The one question that another thread is answering. */
@@ -102,6 +117,9 @@ final class Closings {
     /** Counts the passes of the planner, each of which may outdate an answer. */
     private long passes;
 
+    /** The latest, while verdicts are being given. */
+    private @Nullable Census census;
+
     Closings(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
@@ -109,6 +127,7 @@ final class Closings {
         this.judge = new Chore(region.context.sweeping::add, this::judge);
         this.tellHomes = new Chore(region.context.closing::add, this::tellHomes);
         this.lost = new LostFragments(negotiation);
+        this.judgeOnceSaved = new Chore(region.context::afterCommit, judge::schedule);
         this.judgeLater = new Chore(region.context.timers.afterMillis(100), judge::schedule);
     }
 
@@ -122,7 +141,11 @@ final class Closings {
         }
         Closing known = closing.get(lane);
         if (known == null || known.position != lane.position() || known.question != lane.question()) {
-            closing.put(lane, new Closing(lane));
+            Closing next = new Closing(lane);
+            if (known != null && known.question == lane.question() && known.askedLimit > lane.position()) {
+                next.follow(known);
+            }
+            closing.put(lane, next);
         }
         judge.schedule();
     }
@@ -174,6 +197,7 @@ final class Closings {
                     request.isOutranked = request.isOutranked || isOutranked(view, lane, request, limit);
                     if (request.isOutranked
                             && isUndecided(lane)
+                            && !isInRounds(lane)
                             && !awaitsRound(lane, request, negotiation.isRetrying())) {
                         dismiss(lane, lane.position() + 1);
                     }
@@ -204,13 +228,19 @@ final class Closings {
 
     /** To be called after steps are planned. */
     void review() {
-        if (!closing.isEmpty()) {
+        if (!closing.isEmpty() || !draining.isEmpty()) {
             judge.schedule();
         }
     }
 
     private void judge() {
         closing.keySet().removeIf(lane -> !lane.isClosing());
+        for (Lane lane : List.copyOf(draining)) {
+            if (!closing.containsKey(lane) || !isUndecided(lane) || !isInRounds(lane) || lane.end.broken) {
+                draining.remove(lane);
+                lane.setDraining(false);
+            }
+        }
         if (aside != null && !closing.containsValue(askedAside)) {
             aside.cancel();
         }
@@ -226,6 +256,10 @@ final class Closings {
                 judgeLater.schedule();
             }
         }
+        census = null;
+        if (draining.stream().anyMatch(Lane::awaitsAnnouncement)) {
+            judgeOnceSaved.schedule();
+        }
         if (!untold.isEmpty()) {
             tellHomes.schedule();
         }
@@ -235,9 +269,11 @@ final class Closings {
     private void judgeAll(View view) {
         WorkLimit limit = new WorkLimit(view);
         boolean retrying = negotiation.isRetrying();
+        long nowTicket = region.context.ticket();
         for (Lane lane : List.copyOf(closing.keySet())) {
             Closing request = requireNonNull(closing.get(lane));
-            if (!isUndecided(lane) || awaitsRound(lane, request, retrying)) {
+            request.askedLimit = Math.min(request.askedLimit, lane.closingLimit());
+            if (!isUndecided(lane) || draining.contains(lane) || awaitsRound(lane, request, retrying)) {
                 continue;
             }
             if (!request.isCostly || request.answer != null) {
@@ -245,12 +281,21 @@ final class Closings {
             }
             long past = lane.cursor;
             if (request.askedLimit <= past) {
-                request.askedTicket = region.context.ticket();
+                request.askedTicket = nowTicket;
                 request.askedLimit = lane.closingLimit();
+                request.census = null;
             }
-            long closingLimit = Math.min(request.askedLimit, lane.closingLimit());
+            long closingLimit = request.askedLimit;
             boolean hadWholeTurn = limit.isUntouched();
             try {
+                if (isInRounds(lane)) {
+                    if (mayDrain(lane.end) && hasNoStep(view, lane, request, past, limit)) {
+                        var _ = takeCensus(view, request);
+                        draining.add(lane);
+                        lane.setDraining(true);
+                    }
+                    continue;
+                }
                 while (past < Math.min(closingLimit, lane.limit()) && hasNoStep(view, lane, request, past, limit)) {
                     past = lane.end.kind().source() ? past + 1 : closingLimit;
                     hadWholeTurn = limit.isUntouched();
@@ -266,15 +311,27 @@ final class Closings {
         }
     }
 
-    /**
-     * A round may count on a take. And a request that has spoilt an absence stays until the step has been tried with it, or a
-     * client that polls could spoil every try.
-     */
+    /** Whether rounds hold an earlier request of the lane or count on a take, or its home has yet to hear that they are over. */
+    private static boolean isInRounds(Lane lane) {
+        LiveEnd port = lane.end;
+        return (!lane.isPooled()
+                        && (lane.cursor > Math.max(lane.position(), lane.dismissedLimit())
+                                || lane.awaitsAnnouncement()))
+                // Its home binds the takes, so any step that is under way may serve this one.
+                || (port.definition.lossy() && port.uses > 0)
+                || port.free <= port.reserved
+                || port.isAmongFirst(port.reserved + port.unreserved, lane);
+    }
+
+    /** Takes that the steps under way count on need no verdict. */
+    private static boolean mayDrain(LiveEnd port) {
+        return !port.broken && port.free > port.reserved + port.unreserved + (port.definition.lossy() ? port.uses : 0);
+    }
+
+    /** A request that has spoilt an absence stays until the step has been tried with it, or a client that polls could spoil every try. */
     private boolean awaitsRound(Lane lane, Closing request, boolean retrying) {
         LiveEnd port = lane.end;
-        return port.free <= port.reserved
-                || port.isAmongFirst(port.reserved + port.unreserved, lane)
-                || (port.pastReasons - request.reasons < 0 && port.owner != null && region.reaches(port.owner.shard()))
+        return (port.pastReasons - request.reasons < 0 && port.owner != null && region.reaches(port.owner.shard()))
                 || (retrying && port.pastReasons + port.reasons != 0);
     }
 
@@ -283,11 +340,7 @@ final class Closings {
         LiveEnd port = lane.end;
         boolean holds = port.custody == Custody.HERE || region.isMesh();
         boolean lossy = port.definition.lossy();
-        if (lossy && (!holds || port.uses > 0 || view.attempts.isAttempted(port.viewIndex))) {
-            // Its home binds the takes, so any step that is under way may serve this one.
-            if (holds && port.uses == 0) {
-                view.waits.giveWay(List.of(port.viewIndex));
-            }
+        if (lossy && !holds) {
             return false;
         }
         if (port instanceof Fold) {
@@ -315,7 +368,8 @@ final class Closings {
             case Prospects.Chance.RuledOut ruling ->
                 stands(ruling, request) && !view.attempts.isAttempted(port.viewIndex);
             case Prospects.Chance.Found(Prospects.Candidate step) ->
-                index == lane.cursor && isPassedOver(view, request, step, question);
+                (index == lane.cursor && isPassedOver(view, request, step, question))
+                        || hasOnlyLatePartners(view, request, question, limit);
             case Prospects.Chance.Undecided _ -> false;
             case null -> false;
         };
@@ -326,6 +380,21 @@ final class Closings {
                             : List.of(port.viewIndex));
         }
         return hasNone;
+    }
+
+    /** A partner that has come since the timeout may still be met. But a stream of them must not keep a backlog from its verdicts. */
+    private boolean hasOnlyLatePartners(View view, Closing request, Question question, Patience limit) {
+        Question timely = request.isCostly ? null : takeCensus(view, request).withoutLatecomers(question);
+        return timely != null && timely.answer(view.scope.prospects(), limit) instanceof Prospects.Chance.NoCandidate;
+    }
+
+    private Census takeCensus(View view, Closing request) {
+        if (request.census == null || !request.census.isOf(view)) {
+            census = census == null ? new Census(view, region.context.ticket()) : census;
+            request.census = census;
+        }
+        request.census.complete(passes, this::isAboutToOffer);
+        return request.census;
     }
 
     /** Whether the planner has seen all that the question did, and still found no step, as when this one is too large. */
@@ -461,13 +530,11 @@ final class Closings {
         return end.awaitsItems() && !end.hasSupply() && Outlook.isInService(end);
     }
 
-    /** Whether its first free request is closing, and no round holds an earlier one of the same client. */
+    /** Whether its first free request is closing, and has had no verdict. */
     private static boolean isUndecided(Lane lane) {
         return lane.isFree()
                 && lane.cursor < lane.closingLimit()
-                && (lane.isPooled()
-                        ? !lane.end.broken && lane.question() != lane.dismissedLimit()
-                        : lane.cursor == Math.max(lane.position(), lane.dismissedLimit()));
+                && (!lane.isPooled() || (!lane.end.broken && lane.question() != lane.dismissedLimit()));
     }
 
     private void dismiss(Lane lane, long limit) {
@@ -477,6 +544,8 @@ final class Closings {
         if (!lane.end.piece.isOwn()) {
             untold.add(lane);
             negotiation.view().waits.expectBack(lane.end);
+            // A share for a later request must not go before the verdict.
+            lane.setDraining(!lane.isPooled());
         }
         lane.dismiss(lane.isPooled() && lane.end.piece.isOwn() ? lane.question() : limit);
         lane.end.changed();
@@ -486,6 +555,7 @@ final class Closings {
         Map<Piece, Messages.Loans.Builder> byHome = new LinkedHashMap<>();
         for (Lane lane : untold) {
             region.context.count(Counter.VERDICTS);
+            lane.setDraining(draining.contains(lane));
             byHome.computeIfAbsent(
                             lane.end.piece, home -> Messages.Loans.newBuilder().addAllRoute(home.route))
                     .addVerdicts(Messages.Loans.Verdict.newBuilder()

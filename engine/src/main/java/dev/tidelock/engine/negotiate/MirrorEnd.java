@@ -119,6 +119,7 @@ final class MirrorEnd extends LiveEnd {
     public void commit(Hold use) {
         if (use.lane() instanceof MirrorLane lane) {
             lane.moveTo(use.lastIndex() + 1);
+            lane.committingRecord = region.context.openRecord();
             lane.refresh();
         } else if (kind() == End.Kind.CELL) {
             content = use.value();
@@ -253,6 +254,11 @@ final class MirrorEnd extends LiveEnd {
 
         private long limit;
         private boolean more;
+        private boolean drainsAtHome;
+
+        /** The record in which this shard has last committed a use of it. */
+        private long committingRecord;
+
         private long closingLimit = Long.MIN_VALUE;
 
         /** The cursor has passed the requests below this index, which their home is about to refuse. */
@@ -275,6 +281,7 @@ final class MirrorEnd extends LiveEnd {
             limit = offer.getLimit();
             lanesWithMore += Boolean.compare(offer.getMore(), more);
             more = offer.getMore();
+            drainsAtHome = offer.getDraining();
             closingLimit = offer.getPosition() + offer.getClosing();
             if (closingLimit < dismissedLimit) {
                 takeVerdictBack(closingLimit);
@@ -340,6 +347,16 @@ final class MirrorEnd extends LiveEnd {
                 cursor = Math.max(cursor, below);
             }
             refresh();
+        }
+
+        @Override
+        public boolean isDraining() {
+            return drainsAtHome || super.isDraining();
+        }
+
+        @Override
+        public boolean awaitsAnnouncement() {
+            return !region.context.isSaved(committingRecord);
         }
 
         /** A round that has used a later request will fall short, and free them all. */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Offers {
     private static final int ITEMS_PER_LANE = 4096;
     private static final int AMPLE_ROOM = 32;
+    private static final int DRAINING_LEVEL = 4;
     private static final long BYTES_PER_LANE = 4L << 20;
 
     /** An end's waiting lanes share this, beyond their first items. Rounds carry no more, and the rest would only burden the parent. */
@@ -337,6 +338,7 @@ final class Offers {
             hurry(Urgency.NOW);
         }
         lane.offeredClosing = offer.getClosing() > 0;
+        offer.setDraining(lane.offeredClosing && lane.isDraining() && region.context.host.level() >= DRAINING_LEVEL);
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
             if (limit < lane.offered) {

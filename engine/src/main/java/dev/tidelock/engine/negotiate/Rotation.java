@@ -89,18 +89,25 @@ final class Rotation {
                 .mapToLong(lane -> lane.since)
                 .min()
                 .orElse(Long.MAX_VALUE);
+        // An end that outlasts the step's other ends has enough for the claimant too.
+        long mostSteps = used.stream().mapToLong(this::supply).min().orElse(0);
         return claims.entrySet().stream()
                 .filter(claim -> !used.contains(claim.getKey().viewIndex)
                         && claim.getKey().first() != null
                         && view.since(claim.getKey().viewIndex) < since)
                 .map(Map.Entry::getValue)
-                .filter(claimed -> used.stream().anyMatch(claimed::contains))
+                .filter(claimed -> used.stream().anyMatch(end -> claimed.contains(end) && supply(end) <= mostSteps))
                 .flatMap(
                         claimed -> used.stream()
                                 .filter(end -> !claimed.contains(end))
                                 .min(Comparator.comparing(partners::get))
                                 .stream())
                 .mapToInt(Integer::intValue);
+    }
+
+    private long supply(int index) {
+        LiveEnd end = view.end(index);
+        return end.isAlwaysSupplied() ? Long.MAX_VALUE : end.free - end.reserved;
     }
 
     private long leftNanos(@Nullable Lane request, List<Integer> step) {

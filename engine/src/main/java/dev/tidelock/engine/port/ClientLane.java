@@ -237,6 +237,11 @@ public final class ClientLane extends Lane {
     }
 
     @Override
+    public boolean isDraining() {
+        return super.isDraining() || timeouts.awaitsRounds();
+    }
+
+    @Override
     public void refuse(long index, String cause) {
         if (index == position() && isFree() && !isInDoubt() && kept.hasRoomForTimeout()) {
             timeouts.refuseFirst(0, cause);

@@ -240,6 +240,12 @@ final class Timeouts {
     void dismiss(long limit) {
         dismissedLimit = Math.min(limit, closingLimit());
         refuseClosing(lane.port.region.search());
+        lane.refresh();
+    }
+
+    /** Whether a verdict on free requests waits for rounds that hold earlier ones, or has done so until this turn. */
+    boolean awaitsRounds() {
+        return dismissedLimit > lane.cursor && (lane.isHeld() || lane.sweep.isQueued());
     }
 
     void noteFailedRound() {
@@ -259,6 +265,9 @@ final class Timeouts {
             Region.Search search = latestSearch == null ? lane.port.region.search() : latestSearch;
             refuseClosing(search);
             shelveQueued(search);
+            if (lane.isHeld() && lane.port.region.isCut() && lane.port.fold == null && closingLimit() > lane.cursor) {
+                lane.port.region.askForVerdict(lane);
+            }
         }
         latestSearch = null;
     }

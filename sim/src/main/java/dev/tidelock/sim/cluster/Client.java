@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Client {
     static final long THINK_NANOS = 30 * Clock.MILLISECOND;
     private static final int STREAM_WINDOW = 10;
+    private static final int FLOOD_WINDOW = 100;
 
     final Connector.Port port;
     final World world;
@@ -43,6 +44,7 @@ final class Client {
 
     private final Map<Long, Value> items = new HashMap<>();
     private final Map<Long, Long> deadlinesNanos = new HashMap<>();
+    private final Map<Long, Long> firstSentNanos = new HashMap<>();
     private final List<Connection> connections = new ArrayList<>();
     private String name;
     private int life;
@@ -103,6 +105,10 @@ final class Client {
         return deadlinesNanos.getOrDefault(seq, Long.MAX_VALUE);
     }
 
+    long sentNanos(long seq) {
+        return firstSentNanos.getOrDefault(seq, Long.MIN_VALUE);
+    }
+
     long firstWaitingSeq() {
         return unsettled.first();
     }
@@ -120,6 +126,13 @@ final class Client {
     void poll() {
         impatient = true;
         polls = true;
+    }
+
+    /** From now on it keeps far more requests open than steps can use before they time out. */
+    void flood() {
+        impatient = true;
+        trickles = false;
+        window = FLOOD_WINDOW;
     }
 
     /** Issues one operation with no time to think, if it polls and has none open. */
@@ -390,6 +403,7 @@ final class Client {
     private void send(Connection connection, long seq) {
         doneSent = Math.max(doneSent, unsettled.first() - 1 - hoard);
         long timeoutNanos = impatient && world.timeoutsAllowed ? drawTimeoutNanos() : Session.NO_TIMEOUT;
+        firstSentNanos.putIfAbsent(seq, world.clock.nanos());
         deadlinesNanos.put(
                 seq, timeoutNanos == Session.NO_TIMEOUT ? Long.MAX_VALUE : world.clock.nanos() + timeoutNanos);
         connection.request(seq, items.get(seq), timeoutNanos, doneSent);

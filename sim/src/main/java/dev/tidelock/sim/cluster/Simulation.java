@@ -95,6 +95,22 @@ public final class Simulation {
         return seed % 4 == 0 ? runTimed(seed, Scenario::drawKeyed, 0) : runTimed(seed, Scenario::drawContested, 50);
     }
 
+    /** As the first part of {@link #runTimed}, in a tree or a mesh. A third of the clients flood their ports with requests that lapse. */
+    public static Summary runLapsing(long seed) {
+        Function<SplittableRandom, Scenario> draw = seed % 2 == 0 ? Scenario::drawContested : MeshScenarios::draw;
+        return run(seed, new Pace(3, true), random -> draw.apply(random).withPatience(0), simulation -> {
+            World world = simulation.world;
+            for (Client client : world.clients) {
+                if (simulation.random.nextInt(3) == 0) {
+                    client.flood();
+                }
+                client.issue(Integer.MAX_VALUE / 2);
+            }
+            simulation.checkBound(List.of(world.shards.keySet()));
+            return new Summary(world.network.digest(), true, world.counters());
+        });
+    }
+
     private static Summary runTimed(long seed, Function<SplittableRandom, Scenario> draw, long patienceMillis) {
         int scale = List.of(1, 10, 100).get(Math.floorMod(seed, 3));
         return run(

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,13 @@ final class WaitBound {
 
     /** A request that has timed out waits on while it has a step, and so behind older ones. */
     private static final int VERDICT_BOUNDS = 2;
+
+    /**
+     * A client's requests in a row that have timed out, of which none has been refused.
+     *
+     * @param timelyNanos when the first in line last had a step without latecomers
+     */
+    private record Backlog(long firstSeq, long beganNanos, long timelyNanos) {}
 
     private final World world;
     private final Set<Integer> side;
@@ -109,6 +117,9 @@ final class WaitBound {
 
         /** How long a request that has timed out has waited for a stalled disk since. */
         private final Map<Head, Long> stalled = new HashMap<>();
+
+        /** By client. */
+        private final Map<String, Backlog> backlogs = new HashMap<>();
 
         /** When each was first seen. */
         private final Map<Head, Long> heads = new LinkedHashMap<>();
@@ -233,6 +244,7 @@ final class WaitBound {
                     name(request),
                     VERDICT_BOUNDS,
                     limit(request));
+            checkBacklog(request, others);
             if (step(request.end(), others, state::certain, step -> isInTime(step, others))
                             .isEmpty()
                     || used.stream()
@@ -242,6 +254,48 @@ final class WaitBound {
             }
             long waitedNanos = nowNanos - enabled.computeIfAbsent(request, _ -> nowNanos);
             checkState(waitedNanos <= boundNanos(request), "%s has had a step for %s", name(request), limit(request));
+        }
+
+        /** Latecomers may serve each of a client's requests in its turn, and so keep all those behind it from their verdicts. */
+        private void checkBacklog(Head request, List<Head> others) {
+            long nowNanos = world.clock.nanos();
+            Backlog known = backlogs.remove(request.client());
+            if (isCutOff() || overdueNanos(request) <= 0) {
+                return;
+            }
+            Backlog backlog = known != null && areAllServed(request.client(), known.firstSeq(), request.position())
+                    ? known
+                    : new Backlog(request.position(), nowNanos, nowNanos);
+            long lateNanos = Math.max(backlog.beganNanos(), nowNanos - overdueNanos(request)) + tripNanos(request);
+            List<Head> timely = others.stream()
+                    .filter(head -> head.equals(request) || sentNanos(head) <= lateNanos)
+                    .toList();
+            if (awaitsDisk(request, others)
+                    || step(request.end(), timely, _ -> true, _ -> true).isPresent()) {
+                backlog = new Backlog(backlog.firstSeq(), backlog.beganNanos(), nowNanos);
+            }
+            backlogs.put(request.client(), backlog);
+            checkState(
+                    Math.min(overdueNanos(request), nowNanos - backlog.timelyNanos())
+                            <= VERDICT_BOUNDS * boundNanos(request),
+                    "latecomers have kept %s and those before it from a verdict for %s times %s",
+                    name(request),
+                    VERDICT_BOUNDS,
+                    limit(request));
+        }
+
+        private boolean areAllServed(String client, long firstSeq, long limitSeq) {
+            return LongStream.range(firstSeq, limitSeq)
+                    .mapToObj(seq -> world.auditor.settlement(client, seq))
+                    .allMatch(outcome -> outcome != null && outcome.refusal() == null);
+        }
+
+        private long sentNanos(Head head) {
+            return world.clients.stream()
+                    .filter(client -> client.name().equals(head.client()))
+                    .mapToLong(client -> client.sentNanos(head.position()))
+                    .findAny()
+                    .orElse(Long.MIN_VALUE);
         }
 
         /** Whether it has no step without a stalled item, and that item may be its partner, or is all that may rule its step out. */

@@ -194,10 +194,17 @@ class MeshTest {
     }
 
     @Test
-    void aTreeIsKeptWithoutACycleOrWithManyRivals() {
-        Shape line = new Shape("line", 6, cell -> "sync(in#, out#)" + (cell < 5 ? " sync(in#, out+)" : ""));
+    void aLineOfRivalsIsAMeshToo() {
+        assertThat(fragments(line(6).plan())).allMatch(fragment -> fragment.neighbourhood() != null);
+    }
 
-        assertThat(Stream.of(line, Shape.ring(3), Shape.wide(18, 8)).flatMap(shape -> fragments(shape.plan())))
+    private static Shape line(int cells) {
+        return new Shape("line", cells, cell -> "sync(in#, out#)" + (cell < cells - 1 ? " sync(in#, out+)" : ""));
+    }
+
+    @Test
+    void aTreeIsKeptIfMostFragmentsOrManyAreRivals() {
+        assertThat(Stream.of(line(4), Shape.ring(3), Shape.wide(18, 8)).flatMap(shape -> fragments(shape.plan())))
                 .allMatch(fragment -> fragment.neighbourhood() == null);
     }
 

@@ -7,7 +7,9 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A scripted client's session. It notes what it hears as text, such as {@code "2 completed"}. */
@@ -24,6 +26,8 @@ final class Service implements Caller {
     private final Lockstep cluster;
     private final List<Long> completedMillis = new ArrayList<>();
     private final List<String> heard = new ArrayList<>();
+    private final Map<Long, Long> askedMillis = new HashMap<>();
+    private long longestWaitMillis;
     private long sent;
     private long settled;
     private @Nullable Operation operation;
@@ -104,14 +108,37 @@ final class Service implements Caller {
     }
 
     void poll(long timeoutMillis, Value item) {
-        if (operation != null && sent == settled) {
+        if (sent == settled) {
+            ask(timeoutMillis, item);
+        }
+    }
+
+    /** Sends a request with a timeout. */
+    void ask(long timeoutMillis, Value item) {
+        if (operation != null) {
             session.done(settled);
+            askedMillis.put(++sent, cluster.millis());
             if (operation == Operation.PUT) {
-                session.put(++sent, item, timeoutMillis * Clock.MILLISECOND);
+                session.put(sent, item, timeoutMillis * Clock.MILLISECOND);
             } else {
-                session.take(++sent, timeoutMillis * Clock.MILLISECOND);
+                session.take(sent, timeoutMillis * Clock.MILLISECOND);
             }
         }
+    }
+
+    long unsettled() {
+        return sent - settled;
+    }
+
+    /** Of the requests with a timeout that are settled. */
+    long longestWaitMillis() {
+        return longestWaitMillis;
+    }
+
+    private void settle(long seq) {
+        settled++;
+        Long asked = askedMillis.remove(seq);
+        longestWaitMillis = Math.max(longestWaitMillis, asked == null ? 0 : cluster.millis() - asked);
     }
 
     int completions() {
@@ -171,7 +198,7 @@ final class Service implements Caller {
 
     @Override
     public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
-        settled++;
+        settle(seq);
         completedMillis.add(cluster.millis());
         steps.add(step);
         heard.add(seq + " completed");
@@ -182,7 +209,7 @@ final class Service implements Caller {
 
     @Override
     public void refused(long seq, String reason) {
-        settled++;
+        settle(seq);
         lastRefusal = reason;
         heard.add(seq + " refused");
     }

@@ -57,6 +57,12 @@ class SimulationTest {
     }
 
     @Test
+    void soDoTheVerdictsOnAFloodOfRequests() {
+        assertThat(Seeds.run(Simulation::runLapsing, FIRST, SEEDS / 600).failures())
+                .isEmpty();
+    }
+
+    @Test
     void aRoutersDrainHidesNoOlderReader() {
         assertThat(Seeds.run(Simulation::runTimed, 11134, 1).failures()).isEmpty();
     }

@@ -3,7 +3,6 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
@@ -68,7 +67,7 @@ class TrueRefusalsTest {
         assertThat(writer.hears()).containsExactly("1 completed");
     }
 
-    /** Expected to fail, as the known issues say. Each such round voids a rival's that follows it. */
+    /** Each such round would void a rival's that follows it. */
     @Test
     void noRoundIsBegunInVainBehindARefusalThatMustWait() {
         Lockstep cluster = new Lockstep(
@@ -83,8 +82,7 @@ class TrueRefusalsTest {
         cluster.run(500);
 
         assertThat(writer.hears()).endsWith("1 completed", "2 refused", "3 completed");
-        assertThatThrownBy(() -> assertThat(cluster.count("aborted_rounds")).isZero())
-                .isInstanceOf(AssertionError.class);
+        assertThat(cluster.count("aborted_rounds")).isZero();
     }
 
     @Test
