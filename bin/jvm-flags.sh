@@ -9,6 +9,15 @@ common=(
   "-Djava.library.path=${lib:?}/META-INF/native"
 )
 quick=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
+server_code=(
+  # Shallow inlining takes a third of the compiler's time, which a new server spends beside its load.
+  -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:LoopOptsCount=8
+  # Optimised code would leave out each branch that it has not seen taken, and a fault takes hundreds of them. A successor
+  # would then run its hottest methods unoptimised, just when it must catch up. See journal/no-speculation.md.
+  -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation
+  # With those limits, the exceptions that the JVM throws itself would have no stack trace from the first.
+  -XX:-OmitStackTraceInFastThrow
+)
 
 # Sets `flags` for a command line. For a server that shares its machine it also sets `core_share`, and `crowded` if there
 # are eight or more with at most a core each.
@@ -21,11 +30,7 @@ choose_flags() {
         exit 2
       fi
       throughput_flags "$TIDELOCK_SERVERS_PER_MACHINE" 50
-      # Optimised code would leave out each branch that it has not seen taken, and a fault takes hundreds of them. A successor
-      # would then run its hottest methods unoptimised, just when it must catch up. See journal/no-speculation.md.
-      flags+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
-      # With those limits, the exceptions that the JVM throws itself would have no stack trace from the first.
-      flags+=(-XX:-OmitStackTraceInFastThrow)
+      flags+=("${server_code[@]}")
       ;;
     # A collection waits for the last of its threads, and those of a load generator compete with its servers for the cores.
     bench)
@@ -63,8 +68,6 @@ throughput_flags() {
   flags=(
     -XX:+ExitOnOutOfMemoryError "-XX:MaxNewSize=${young_mb}m"
     "-XX:MaxRAMPercentage=${heap_millionths}.0e-4" "-XX:InitialRAMPercentage=${first_millionths}.0e-4"
-    # Shallow inlining takes a third of the compiler's time, which a new or failed-over server spends beside its load.
-    -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:LoopOptsCount=8
   )
   if ((sharers > 1)); then
     core_share=$((machine_cores * 1000 / sharers))e-3
