@@ -9,6 +9,7 @@ common=(
   "-Djava.library.path=${lib:?}/META-INF/native"
 )
 quick=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
+new_lambda=java.lang.invoke.DirectMethodHandle::allocateInstance
 server_code=(
   # Shallow inlining takes a third of the compiler's time, which a new server spends beside its load.
   -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:LoopOptsCount=8
@@ -17,6 +18,10 @@ server_code=(
   -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation
   # With those limits, the exceptions that the JVM throws itself would have no stack trace from the first.
   -XX:-OmitStackTraceInFastThrow
+  # They would also turn the making of each lambda into a native call. They spare a method without a profile, so this
+  # one is never profiled, nor compiled but within optimised code.
+  -XX:CompileCommand=quiet "-XX:CompileCommand=exclude,$new_lambda" "-XX:CompileCommand=inline,$new_lambda"
+  "-XX:CompileCommand=CompileThresholdScaling,$new_lambda,1000000.0"
 )
 
 # Sets `flags` for a command line. For a server that shares its machine it also sets `core_share`, and `crowded` if there
@@ -30,7 +35,7 @@ choose_flags() {
         exit 2
       fi
       throughput_flags "$TIDELOCK_SERVERS_PER_MACHINE" 50
-      flags+=("${server_code[@]}")
+      if [[ ${flags[*]} != *TieredStopAtLevel* ]]; then flags+=("${server_code[@]}"); fi
       ;;
     # A collection waits for the last of its threads, and those of a load generator compete with its servers for the cores.
     bench)
