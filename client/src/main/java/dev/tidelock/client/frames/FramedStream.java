@@ -28,10 +28,13 @@ public abstract class FramedStream<M> {
 
     private static final int NO_PART = -1;
 
+    /** A busy stream's usual message fits, and so needs no buffer of its own on the heap. */
+    private static final int SCRATCH_BYTES = 128 << 10;
+
     private static final FastThreadLocal<byte[]> SCRATCH = new FastThreadLocal<>() {
         @Override
         protected byte[] initialValue() {
-            return new byte[Frames.PIECE_BYTES];
+            return new byte[SCRATCH_BYTES];
         }
     };
 
@@ -132,8 +135,7 @@ public abstract class FramedStream<M> {
         }
         try {
             if (bytes <= Frames.PIECE_BYTES && unsent == null && credit > 0 && connection.isFree()) {
-                byte[] scratch = SCRATCH.get();
-                encoder.write(message, CodedOutputStream.newInstance(scratch, 0, bytes));
+                byte[] scratch = inScratch(message, bytes, encoder);
                 connection.begin(Frames.LAST, id, bytes).writeBytes(scratch, 0, bytes);
                 credit -= Frames.HEADER_BYTES + bytes;
             } else {
@@ -144,16 +146,25 @@ public abstract class FramedStream<M> {
         }
     }
 
+    private static <T> byte[] inScratch(T message, int bytes, Encoder<T> encoder) throws IOException {
+        byte[] scratch = SCRATCH.get();
+        encoder.write(message, CodedOutputStream.newInstance(scratch, 0, bytes));
+        return scratch;
+    }
+
     private <T> void queue(T message, int bytes, Encoder<T> encoder) throws IOException {
         if (unsent == null) {
             unsent = new ArrayDeque<>(2);
         }
         ByteBuf encoded = connection.channel().alloc().ioBuffer(bytes);
         unsent.add(encoded);
-        CodedOutputStream out =
-                CodedOutputStream.newInstance(new ByteBufOutputStream(encoded), Math.min(bytes, Frames.PIECE_BYTES));
-        encoder.write(message, out);
-        out.flush();
+        if (bytes <= SCRATCH_BYTES) {
+            encoded.writeBytes(inScratch(message, bytes, encoder), 0, bytes);
+        } else {
+            CodedOutputStream out = CodedOutputStream.newInstance(new ByteBufOutputStream(encoded), Frames.PIECE_BYTES);
+            encoder.write(message, out);
+            out.flush();
+        }
         unsentBytes += bytes + QUEUED_BYTES;
         awaitsReady |= !isReady();
         enqueueIfDue();
@@ -283,7 +294,7 @@ public abstract class FramedStream<M> {
         wanted--;
         try {
             CodedInputStream encoded;
-            if (bytes <= Frames.PIECE_BYTES) {
+            if (bytes <= SCRATCH_BYTES) {
                 byte[] scratch = SCRATCH.get();
                 in.getBytes(offset, scratch, 0, bytes);
                 encoded = CodedInputStream.newInstance(scratch, 0, bytes);
