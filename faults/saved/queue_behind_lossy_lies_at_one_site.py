@@ -9,6 +9,7 @@ the connector, which is then only upgraded.
 
 import json
 import time
+from functools import partial
 from pathlib import Path
 
 from harness import cluster as library
@@ -23,6 +24,10 @@ RULES = [{"nodes": "out", "site": "a"}, {"nodes": "*", "site": "c", "durability"
 def put(c: Sites, numbers: range) -> None:
     for number in numbers:
         c.put("yard/in", "w", number, number).check()
+
+
+def was_placed_anew(c: Sites, times: int) -> bool:
+    return sum(server.log.read_text().count("anew") for server in c.servers) >= times
 
 
 def case() -> Verdict:
@@ -45,7 +50,7 @@ def case() -> Verdict:
             library.TIDELOCK = this
             c.up().check()
             for times in 1, 2:
-                until(lambda n=times: sum(s.log.read_text().count("anew") for s in c.servers) >= n, 20)
+                until(partial(was_placed_anew, c, times), 20)
                 require(until(lambda: c.cli("status", "--check").code == 0, 60), "the cluster did not become healthy")
                 c.cli("upgrade", "--finish", "--yes")
             c.call("status", {}, 1)  # This ends a connection to the earlier process.

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,8 +56,8 @@ public final class BackupFolder {
     /** A manifest's file. */
     public record Entry(long number, String hash, Path file) {}
 
-    /** What a pruning has deleted. */
-    public record Pruned(int backups, long bytes) {}
+    /** What a pruning has deleted, and the numbers of the backups that it had to spare. */
+    public record Pruned(int backups, long bytes, List<Long> spared) {}
 
     private final Path root;
 
@@ -74,14 +75,10 @@ public final class BackupFolder {
     }
 
     public Manifest read(Entry entry) throws IOException {
-        if (!Files.exists(entry.file())) {
+        if (!isIntact(entry)) {
             throw damaged(entry.file());
         }
-        byte[] json = Files.readAllBytes(entry.file());
-        if (!Backup.nameOf(json).startsWith(entry.hash())) {
-            throw damaged(entry.file());
-        }
-        JsonNode tree = Json.MAPPER.readTree(json);
+        JsonNode tree = Json.MAPPER.readTree(Files.readAllBytes(entry.file()));
         if (tree.path("format").asInt() != Manifest.FORMAT) {
             throw Failure.refused(entry.file() + " needs release "
                     + tree.at("/formats/release").asText());
@@ -126,25 +123,63 @@ public final class BackupFolder {
     }
 
     /**
-     * Deletes all but the newest backups, and every chunk that those do not need. It waits until nobody else uses the folder.
+     * Deletes all but the newest of the backups that {@code latest} {@linkplain #supersedes supersedes}, and every chunk that the rest do not need.
+     * It waits until nobody else uses the folder.
      * Manifests go before chunks, so a crash leaves only whole backups. It deletes nothing if a manifest that stays is damaged.
      */
-    public Pruned prune(int keep) throws IOException {
+    public Pruned prune(int keep, Manifest latest) throws IOException {
         try (FileChannel channel = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
                 FileLock _ = channel.lock()) {
-            List<Entry> all = backups();
-            List<Entry> old = all.subList(0, Math.max(0, all.size() - keep));
+            List<Entry> old = new ArrayList<>();
+            List<Long> spared = new ArrayList<>();
             Set<String> needed = new HashSet<>();
-            for (Entry entry : all.subList(old.size(), all.size())) {
-                chunksOf(read(entry)).forEach(needed::add);
+            int kept = 0;
+            for (Entry entry : backups().reversed()) {
+                if (kept == keep && !isIntact(entry)) {
+                    old.add(entry);
+                    continue;
+                }
+                Manifest manifest = read(entry);
+                if (!supersedes(latest, manifest)) {
+                    spared.addFirst(entry.number());
+                } else if (kept < keep) {
+                    kept++;
+                } else {
+                    old.add(entry);
+                    continue;
+                }
+                chunksOf(manifest).forEach(needed::add);
             }
-            for (Entry entry : old) {
+            for (Entry entry : old.reversed()) {
                 Files.deleteIfExists(root.resolve(MARKS, MoreFiles.getNameWithoutExtension(entry.file())));
                 Files.delete(entry.file());
             }
             sync(root);
-            return new Pruned(old.size(), deleteChunksBut(needed));
+            return new Pruned(old.size(), deleteChunksBut(needed), spared);
         }
+    }
+
+    /** After a disaster, a schedule may go on against a new or emptied cluster, whose backups replace none from before. */
+    private boolean supersedes(Manifest latest, Manifest other) throws IOException {
+        return (!latest.connectors().isEmpty() || other.connectors().isEmpty())
+                && clusterId(latest).isPresent()
+                && clusterId(latest).equals(clusterId(other));
+    }
+
+    /** It stands at the start of the catalog's state. Empty if that is damaged. */
+    private Optional<String> clusterId(Manifest manifest) throws IOException {
+        byte[] start = soundChunk(manifest.shards().getFirst().chunks().getFirst());
+        return start == null
+                ? Optional.empty()
+                : Optional.of(Json.MAPPER
+                        .readerFor(String.class)
+                        .at("/delta/clusterId")
+                        .readValue(start));
+    }
+
+    private static boolean isIntact(Entry entry) throws IOException {
+        return Files.exists(entry.file())
+                && Backup.nameOf(Files.readAllBytes(entry.file())).startsWith(entry.hash());
     }
 
     private long deleteChunksBut(Set<String> needed) throws IOException {

@@ -53,7 +53,10 @@ final class BackupCommand implements Callable<Integer> {
     @Option(names = "--verify", description = "Take no backup, and check all those in DIR. Needs no cluster.")
     boolean verify;
 
-    @Option(names = "--keep", paramLabel = "N", description = "Once this backup is saved, delete all but the newest N.")
+    @Option(
+            names = "--keep",
+            paramLabel = "N",
+            description = "Once this backup is saved, delete all but the newest N of this cluster.")
     @Nullable
     Integer keep;
 
@@ -89,7 +92,7 @@ final class BackupCommand implements Callable<Integer> {
             result = new Download(ClusterOption.admin(connection), folder, progress).run();
         }
         Manifest manifest = result.manifest();
-        BackupFolder.Pruned pruned = keep == null ? null : prune(folder, keep, result.number(), progress);
+        BackupFolder.Pruned pruned = keep == null ? null : prune(folder, keep, result, progress);
         output.report(
                 new Saved(
                         result.number(),
@@ -108,15 +111,20 @@ final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static BackupFolder.Pruned prune(BackupFolder folder, int keep, long saved, Progress progress) {
+    private static BackupFolder.Pruned prune(BackupFolder folder, int keep, Download.Result saved, Progress progress) {
         progress.begin("Pruning, once nobody else uses the folder", 0);
         try {
-            BackupFolder.Pruned pruned = folder.prune(keep);
+            BackupFolder.Pruned pruned = folder.prune(keep, saved.manifest());
             Output.note("Deleted %s, which frees %s."
                     .formatted(Output.count(pruned.backups(), "older backup"), Progress.size(pruned.bytes())));
+            if (!pruned.spared().isEmpty()) {
+                Output.note("note: the backups " + pruned.spared()
+                        + " stay, since they are of another cluster, or this one has no"
+                        + " connectors now. Delete their backup-*.json files once you need them no more.");
+            }
             return pruned;
         } catch (Failure | IOException e) {
-            throw Failure.refused("backup " + saved + " is saved, but the pruning stopped: " + e.getMessage());
+            throw Failure.refused("backup " + saved.number() + " is saved, but the pruning stopped: " + e.getMessage());
         }
     }
 

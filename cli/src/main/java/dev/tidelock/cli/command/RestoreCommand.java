@@ -96,6 +96,9 @@ final class RestoreCommand implements Callable<Integer> {
                 .findFirst()
                 .orElseThrow(() -> Failure.badInput(directory + " has no backup " + number));
         Manifest manifest = readWhole(folder, entry, progress);
+        if (number == null && manifest.connectors().isEmpty()) {
+            refuseIfOneHasConnectors(folder);
+        }
         RevocationRecord.apply(RevocationRecord.read(credentials, cluster), cluster);
         Restore.Reply reply;
         try (Tidelock connection = cluster.connect()) {
@@ -107,6 +110,18 @@ final class RestoreCommand implements Callable<Integer> {
                 new Restored(entry.number(), manifest.takenAt(), reply.connectors(), manifest.bytes(), reply.notes()),
                 () -> Output.line("Restored %s as of %s."
                         .formatted(Output.count(reply.connectors().size(), "connector"), manifest.takenAt())));
+    }
+
+    /** The newest may have been taken after the disaster. */
+    private static void refuseIfOneHasConnectors(BackupFolder folder) throws IOException {
+        for (BackupFolder.Entry earlier : folder.backups().reversed()) {
+            Manifest manifest = folder.read(earlier);
+            if (!manifest.connectors().isEmpty()) {
+                throw Failure.refused(
+                        "the newest backup has no connectors; nothing changed\n  --backup %d chooses the last that has any, of %s."
+                                .formatted(earlier.number(), manifest.takenAt()));
+            }
+        }
     }
 
     private static Manifest readWhole(BackupFolder folder, BackupFolder.Entry entry, Progress progress)
