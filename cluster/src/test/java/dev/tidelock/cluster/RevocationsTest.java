@@ -70,6 +70,24 @@ class RevocationsTest {
     }
 
     @Test
+    void oneThatIsAnnouncedAheadOfAnAdoptionCountsAtOnceAndReachesTheCatalog() throws IOException {
+        TestCluster cluster = operator.cluster();
+        Backups.stop(cluster, SERVERS);
+        Backups.save(cluster, "backup", "", SERVERS);
+        Backups.putBack(cluster, "backup", "", SERVERS);
+        cluster.start(SERVERS);
+
+        TestCluster.await(
+                () -> cluster.admin().revoke(new Revoke(LOST, true)),
+                reply -> reply.unreached().isEmpty());
+        assertThat(cluster.members()).allMatch(member -> member.revokedTokens().contains(LOST));
+        Backups.adopt(cluster);
+        cluster.awaitWhole();
+
+        TestCluster.await(() -> operator.catalog().revokedTokens().rows().keySet(), Set.of(LOST)::equals);
+    }
+
+    @Test
     void aRevocationOutlivesTheLossOfTheCatalogsLog() throws IOException {
         TestCluster cluster = operator.cluster();
         revoke(LOST);

@@ -40,6 +40,7 @@ final class AdoptCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Set<String> revoked = RevocationRecord.read(credentials, cluster);
+        RevocationRecord.announce(revoked, cluster);
         consent.acceptRisk(() -> cluster.call("adopt", new Membership.Adopt(false)), "Adopt these folders?");
         try (var _ = Slow.saying("Adopting the folders")) {
             var reply = cluster.call("adopt", new Membership.Adopt(true), Membership.Adopted.class);

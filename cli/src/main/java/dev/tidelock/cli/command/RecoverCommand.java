@@ -66,6 +66,7 @@ final class RecoverCommand implements Callable<Integer> {
         // Only the catalog keeps revocations.
         boolean mayLoseRevocations = shard == null || shard == Shard.CATALOG;
         Set<String> revoked = mayLoseRevocations ? RevocationRecord.read(credentials, cluster) : Set.of();
+        RevocationRecord.announce(revoked, cluster);
         String risk = consent.acceptRisk(
                 () -> cluster.call("recover", new Membership.Recover(shard, server, all, false, null)),
                 all ? "Restart these shards?" : "Restart shard %d on %s?".formatted(shard, server));

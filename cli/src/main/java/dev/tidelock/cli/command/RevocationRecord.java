@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Revoke;
 import dev.tidelock.server.security.Authority;
 import dev.tidelock.server.security.RevokedTokens;
@@ -51,6 +52,18 @@ record RevocationRecord(Path file) {
                             + " again until you revoke them again.");
         }
         return record.map(RevocationRecord::ids).orElse(Set.of());
+    }
+
+    /** For before the cluster goes back, so that those tokens never work again, whatever becomes of this command. */
+    static void announce(Set<String> ids, ClusterOption cluster) {
+        try {
+            ids.forEach(id -> cluster.call("revoke", new Revoke(id, true)));
+        } catch (TidelockException e) {
+            // Servers before 0.7.0 lack the field.
+            if (e.code() != TidelockException.Code.BAD_REQUEST) {
+                throw e;
+            }
+        }
     }
 
     static void apply(Set<String> ids, ClusterOption cluster) {

@@ -315,6 +315,9 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     @Override
     public Revoke.Reply revoke(Revoke request) {
+        if (request.ahead()) {
+            return revocations.holdAt(quarantine.catalog().orElseGet(view::get).memberIds(), request.jti());
+        }
         fresh();
         return revocations.revoke(request);
     }

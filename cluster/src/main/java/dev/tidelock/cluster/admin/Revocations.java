@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -43,6 +44,7 @@ public final class Revocations {
 
     private static final Method<Order, Boolean> ENFORCE =
             new Method<>("enforce-revocation", Order.class, Boolean.class);
+    private static final Method<String, Boolean> HOLD = new Method<>("hold-revocation", String.class, Boolean.class);
     private static final Method<Boolean, Tokens> LIST = new Method<>("revoked-tokens", Boolean.class, Tokens.class);
 
     private final String self;
@@ -51,6 +53,7 @@ public final class Revocations {
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Supplier<Doorkeeper> doorkeeper;
+    private final HeldRevocations held;
     private volatile ImmutableSet<String> inCatalog;
 
     // Guarded by this.
@@ -71,16 +74,18 @@ public final class Revocations {
         this.calls = calls;
         this.leaders = leaders;
         this.doorkeeper = doorkeeper;
+        held = new HeldRevocations(view, calls, leaders);
         inCatalog = ImmutableSet.copyOf(stored.revokedTokens().rows().keySet());
     }
 
     public void serve(Copies copies) {
         view.onChange(this::followView);
         calls.serve(LIST, _ -> new Tokens(refused()));
+        calls.serve(HOLD, this::hold);
         calls.serve(ENFORCE, order -> enforce(order, copies));
     }
 
-    /** The same object until there is news, and cheap enough to ask for at each request. */
+    /** With those that are {@linkplain HeldRevocations held} for it. The same object until there is news, and cheap enough to ask for at each request. */
     public Set<String> inCatalog() {
         return inCatalog;
     }
@@ -102,8 +107,19 @@ public final class Revocations {
         var table = view.get().revokedTokens();
         if (view.known() && table != source) {
             source = table;
-            inCatalog = ImmutableSet.copyOf(table.rows().keySet());
+            inCatalog = Sets.union(table.rows().keySet(), held.tokens()).immutableCopy();
         }
+    }
+
+    private synchronized boolean hold(String token) {
+        held.add(token);
+        inCatalog = Sets.union(inCatalog, held.tokens()).immutableCopy();
+        return true;
+    }
+
+    /** For a request that does not wait for the catalog. */
+    Revoke.Reply holdAt(List<String> members, String token) {
+        return reply(token, members, server -> calls.call(server, HOLD, token, PATIENCE));
     }
 
     /** It can be repeated, and a late copy does no harm, so it needs no version. */
@@ -116,10 +132,12 @@ public final class Revocations {
         String token = request.jti();
         leaders.call(Shard.CATALOG, Controller.REVOKE, request, CATALOG_PATIENCE);
         view.update(version -> leaders.call(Shard.CATALOG, Controller.CONFIRM, version, CATALOG_PATIENCE));
-        List<String> members = view.get().memberIds();
-        Set<String> refusing = calls.answers(
-                        members, server -> calls.call(server, ENFORCE, new Order(token, self), PATIENCE))
-                .keySet();
+        return reply(
+                token, view.get().memberIds(), server -> calls.call(server, ENFORCE, new Order(token, self), PATIENCE));
+    }
+
+    private Revoke.Reply reply(String token, List<String> members, Function<String, Boolean> tell) {
+        Set<String> refusing = calls.answers(members, tell).keySet();
         return new Revoke.Reply(
                 token,
                 List.copyOf(refusing),
