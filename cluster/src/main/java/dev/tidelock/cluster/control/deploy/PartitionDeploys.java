@@ -226,6 +226,9 @@ public final class PartitionDeploys {
                 Optional<List<String>> made = attempt.earlierWork();
                 return Optional.of(reply(made.isPresent(), true, made.orElse(List.of())));
             }
+            if (!missing.isEmpty()) {
+                requireSettingsAlike();
+            }
             if (!outdated.isEmpty() && !request.confirm()) {
                 return Optional.of(shown(change(outdated)));
             }
@@ -306,7 +309,8 @@ public final class PartitionDeploys {
             LOG.info("Deployed {}{}", request.name(), wanted == null ? "" : " in " + wanted.inWords());
         }
 
-        private Optional<Deploy.Reply> repartition() {
+        /** A partition that does not run has no settings of its own to keep. */
+        private void requireSettingsAlike() {
             List<String> settings = byDigest.values().stream()
                     .map(own -> String.join(", ", own.request().fullSettings().chosen()))
                     .map(chosen -> chosen.isEmpty() ? "the defaults" : chosen)
@@ -319,6 +323,10 @@ public final class PartitionDeploys {
                         settings,
                         "name those that the new ones are to have");
             }
+        }
+
+        private Optional<Deploy.Reply> repartition() {
+            requireSettingsAlike();
             List<String> difference = repartitioningInWords();
             if (!request.confirm()) {
                 return Optional.of(reply(running.getFirst().layout(), true, false, difference));
