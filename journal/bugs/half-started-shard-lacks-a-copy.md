@@ -8,6 +8,8 @@
 
 **Fix.** The leader first logs the intent, as a move to the copies that are there, and any leader finishes that. It needs no new format.
 
+No level gates it. By reading, a leader of 0.6.0 does no harm with it: while the copy is absent it starts the shard short as before, and otherwise it carries the move out and then adds a third copy. No connector has run there. That was not tried with both releases.
+
 **Test.** `ScenarioTest.anUnusedShardThatWasStartedWithoutAnAbsentCopyTakesItBack`
 
 **Area:** progress

@@ -9,8 +9,8 @@ The copy read past the restore in its log without noticing it, or had not got th
 
 **Fix.** The reading forgets all at a restore. A report also names the latest version of the catalog that the log has heard of, and a shard passes over one from before its own restore (`RevisionReport`).
 
-**What is left.** A shard that was made after the restore has no such version. It can still be stopped if a restored part moves there while a neighbour's copy has yet to hear of the restore.
+A shard that was made after the restore had no such version, and was still stopped if a restored part moved there. From level 4 on, the catalog keeps the version (`Fact.RESTORED`).
 
-**Test.** `ScenarioTest.whatACopyKnewBeforeARestoreStopsNoShard`.
+**Tests.** `ScenarioTest.whatACopyKnewBeforeARestoreStopsNoShard` and `new_shard_stops_after_restore`.
 
 **Area:** no_silent_loss

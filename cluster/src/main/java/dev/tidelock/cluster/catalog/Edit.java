@@ -145,6 +145,14 @@ public final class Edit {
         set(Fact.RESTORE, CLUSTER, mark);
     }
 
+    /** Ends the restore whose shards have been loaded. */
+    public void finishRestore(String id) {
+        if (level() >= Levels.FOURTH) {
+            set(Fact.RESTORED, CLUSTER, RestoreMark.stampIn(base));
+        }
+        put(new RestoreMark(id, RestoreMark.Stage.OVER));
+    }
+
     /** Unlike {@link #put(Deployment)}, it keeps nothing of the row before. */
     public void replace(Deployment deployment) {
         deployments.put(deployment.name(), new Table.Row<>(version(), deployment));

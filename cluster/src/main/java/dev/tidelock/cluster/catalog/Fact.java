@@ -64,6 +64,9 @@ public final class Fact<K extends Comparable<K>, V> {
 
     static final Fact<Whole, RestoreMark> RESTORE = new Fact<>("restore", new TypeReference<>() {});
 
+    /** The stamp with which the latest restore that has finished loaded its shards. From level 4 on. */
+    static final Fact<Whole, Long> RESTORED = new Fact<>("restored", new TypeReference<>() {});
+
     /** By name, the version of a connector as a {@link Subject}. */
     static final Fact<String, String> CONNECTOR_VERSION = new Fact<>("connectorVersion", new TypeReference<>() {});
 

@@ -34,6 +34,11 @@ public record RestoreMark(String id, Stage stage) {
         return catalog.facts().table(Fact.RESTORE).stamp(CLUSTER);
     }
 
+    /** What a log knew before it had heard of this version is of a state that a restore has given up. */
+    public static long restoredAt(Catalog catalog) {
+        return catalog.facts().getOr(Fact.RESTORED, CLUSTER, 0L);
+    }
+
     public static boolean isUnfinished(Catalog catalog) {
         return in(catalog).stage() != Stage.OVER;
     }

@@ -140,7 +140,7 @@ public final class Restores {
                 writer.update(edit -> {
                     rows.forEach(edit::replace);
                     edit.restoreSettings(backup.catalog());
-                    edit.put(new RestoreMark(request.id(), Stage.OVER));
+                    edit.finishRestore(request.id());
                 });
                 LOG.info("The restore has finished");
             }

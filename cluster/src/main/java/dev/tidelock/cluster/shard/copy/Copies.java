@@ -105,7 +105,7 @@ public final class Copies implements ChunkHolders {
                 tally,
                 duty,
                 recoveries,
-                new RevisionReports(transport, leaders, calls, this::host),
+                new RevisionReports(transport, view, leaders, calls, this::host),
                 cleared,
                 door);
         replication.storedGroups().forEach(group -> Shard.ofGroup(group).ifPresent(stored::add));

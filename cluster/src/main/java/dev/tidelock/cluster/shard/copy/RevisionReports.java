@@ -3,6 +3,8 @@ package dev.tidelock.cluster.shard.copy;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -40,6 +42,7 @@ final class RevisionReports {
     private record Scan(long appliedIndex, long readIndex, RevisionReport known) {}
 
     private final Transport transport;
+    private final CatalogView view;
     private final Leaders leaders;
     private final Calls calls;
     private final IntFunction<@Nullable EngineHost> hosts;
@@ -49,8 +52,14 @@ final class RevisionReports {
     /** The latest term in which the receiving shard's engine has heard each. */
     private final Map<Sender, Long> heardInTerm = new ConcurrentHashMap<>();
 
-    RevisionReports(Transport transport, Leaders leaders, Calls calls, IntFunction<@Nullable EngineHost> hosts) {
+    RevisionReports(
+            Transport transport,
+            CatalogView view,
+            Leaders leaders,
+            Calls calls,
+            IntFunction<@Nullable EngineHost> hosts) {
         this.transport = transport;
+        this.view = view;
         this.leaders = leaders;
         this.calls = calls;
         this.hosts = hosts;
@@ -125,7 +134,8 @@ final class RevisionReports {
         EngineHost host = hosts.apply(sender.receiver());
         if (host != null) {
             host.submit(0, engine -> {
-                engine.admin().hearRevisions(known, host.loadedStamp());
+                // A shard that was made after a restore has loaded nothing, but restored parts may move there.
+                engine.admin().hearRevisions(known, Math.max(host.loadedStamp(), RestoreMark.restoredAt(view.get())));
                 heardInTerm.put(sender, host.term());
             });
         }

@@ -14,6 +14,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.World;
 import dev.tidelock.verify.Call;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What rare seeds have found, told as scripts that bring it about under any seed. */
 class ScenarioTest {
@@ -262,8 +263,8 @@ class ScenarioTest {
 
     /** A restore brings back the ids of deployments, which the log of a copy may still have in their later state. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void whatACopyKnewBeforeARestoreStopsNoShard(boolean missesTheRestore) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void whatACopyKnewBeforeARestoreStopsNoShard(boolean missesTheRestore, boolean movesToNewShard) {
         Scenario.play(stage -> {
             Tenant tenant = stage.tenants.getFirst();
             tenant.deploy(new Shape(0, Shape.LARGEST, List.of("a", "b")), false).require("deploy");
@@ -279,6 +280,13 @@ class ScenarioTest {
             tenant.undeploy(true, true).require("undeploy");
             var _ = backup.restore(Map.of());
             witness.kill();
+            if (movesToNewShard) {
+                var _ = stage.cluster.add("c2");
+                stage.world.sleep(3 * SECOND);
+                String newcomer = stage.cluster.add("a2").id;
+                stage.world.sleep(10 * SECOND);
+                World.require(tenant.move(newcomer).require("move").moved(), "nothing has moved");
+            }
 
             // Its copy of the shard at site b finds no leader, and so tells the shard at site a what it knows.
             List<Machine> leader = List.of(stage.cluster.named("b1").orElseThrow());
