@@ -134,6 +134,22 @@ public final class Simulation {
         });
     }
 
+    /** On such a connector, with no fault and no take that confirms. It counts the "retries that workers get". */
+    static Summary runCalmRetries(long seed) {
+        return run(seed, Pace.ERRATIC, Scenario::drawWayToWork, simulation -> {
+            World world = simulation.world;
+            world.confirmingThirds = 0;
+            world.confirmingClients.clear();
+            world.confirmingPorts.clear();
+            simulation.spareWork = HistoryChecker.DEFAULT_SPARE_WORK / 50;
+            Summary summary = simulation.runWithoutFaults();
+            return new Summary(
+                    summary.digest(),
+                    summary.decided(),
+                    Map.of("retries that workers get", AttemptOracle.check(world.history)));
+        });
+    }
+
     /**
      * On a connector with stamps or mailboxes, whose clients send bursts. Of six seeds, one has no faults, one has clients that poll, one has
      * restores, and one has tiny limits.

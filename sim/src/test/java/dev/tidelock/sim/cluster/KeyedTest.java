@@ -82,6 +82,14 @@ class KeyedTest {
     }
 
     @Test
+    void withoutFaultsEveryAttemptThatAWorkerHasGotCounts() {
+        Seeds seeds = Seeds.run(Simulation::runCalmRetries, 1, 60);
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isGreaterThan(50);
+        assertThat(seeds.totals().get("retries that workers get")).isGreaterThan(300);
+    }
+
+    @Test
     void aKeysHeldBackJobsLeaveTogetherThoughTheirOutletIsShortOfMemory() {
         Seeds seeds = Seeds.run(Simulation::runKeyed, 17993, 1);
         assertThat(seeds.failures()).isEmpty();
