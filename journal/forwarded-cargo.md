@@ -55,4 +55,39 @@ No run had a violation. Each figure is from one run, and times are in ms.
 | 18,000 | 14,168; 1,868; 3,015 | All; 23; 32 |
 | 24,000 | 14,189; 3,129; 5,767 | All; 22; 32 |
 
+At 26,000 the p99 was 62. Offered 40,000, it completed 26,546, so it does not fall back to four copies when it is behind. At 12,000 that build did not forward yet.
+
+**What it costs.** Six servers ran on nine shared cores, with forwarding on and off. Loopback has no uplink to spare, so this shows only the price.
+
+| Workload | | Servers' µs a put | Bytes; packets a put | The busiest server's MB/s | p50; p99 |
+|---|---|--:|---|--:|---|
+| `hot-cut` at 44,000, side by side. The participants were followers. | Off | 36.2 | 4,213; 0.18 | 93 | 20; 28 |
+| | On | 37.3 | 3,209; 0.16 | 49 | 21; 28 |
+| `quarter` at 200,000, in turn. The cores were overfull, and both were catching up. | Off | 25.6 | 3,042; 0.12 | 140 | 58; 3,097 |
+| | On | 26.9 | 2,892; 0.14 | 106 | 59; 295 |
+
+A participant that is no follower sends a message for each round, where the leader sent one for each record. That is why a server forwards only from 8 MiB of cargo a second, where rounds fill their packets.
+The first rule went by all that the server sent, which would have had half of 80 machines forward their small connectors too.
+
 **Under faults.** [A script](../faults/saved/forwarded_cargo_under_faults.py) breaks both routes at once, pauses a follower, and kills a participant and then the coordinator. The broken routes cost one wait of 231, and no wait was over 293.
+
+## The hottest `manifest` stays at two copies
+
+Its three machines send six copies, so only more machines or fewer bytes could help. Neither was built.
+
+| Design | Why not |
+|---|---|
+| A fourth machine feeds readers | It gets each item once and sends it twice, so the most stays two. Less needs each item stream split among several helpers, and a hop more in each commit. |
+| One follower passes records on, and the other feeds three readers | It would spare the leader, which is the fullest: at 70,000 it had 0.6 of its two cores idle, and a follower 1.0. But every commit would wait for one follower. |
+| Compression | Below |
+
+`bench` pads an item with six random bits in a byte, which it copies from one text. These are batches of 800 items on one quick core.
+
+| Method | `bench`'s items: size; MB/s | With padding drawn afresh |
+|---|---|---|
+| Deflate, Huffman codes alone | 77%; 113 | 77%; 112 |
+| Deflate, level 1 | 60%; 52 | 73%; 44 |
+| Zstandard, level 1 | 29%; 445 | 71%; 284 |
+
+The 29% comes from the copying, and would be a false gain. At 71%, a leader with 87,000 puts a second would spend 0.16 of a core to send 26 MB less.
+On the small machines that much sending takes about 0.17 of a core, going by a follower that had 0.5 of a core less idle at 152 MB a second than at 73. So it would gain nothing there, and need a native library in each client.

@@ -78,7 +78,7 @@ An earlier comparison of 0.5.0 with the code before these changes, at 450,000, s
 - A port whose shard fails over within 200 ms of a fast stream is in doubt until its coordinator answers. Under load it always was.
 - That new leader fetches the unconfirmed items, up to 3 MiB and the rounds in flight.
 - A port with several readers, and a fragment with several ports in one step, gain nothing.
-- The coordinator's leader still sends each item four times: to two followers and two participants.
+- The coordinator's leader still sends each item four times: to two followers and two participants. Participants [now forward two of those](forwarded-cargo.md).
 
 ## What went wrong
 

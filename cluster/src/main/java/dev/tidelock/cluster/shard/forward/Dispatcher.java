@@ -22,7 +22,7 @@ final class Dispatcher {
     static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** The followers for which a cargo has found a forwarder, and those of them whose routes were open. */
-    private record Assigned(List<String> followers, List<String> sentTo) {}
+    private record Assigned(List<String> followers, List<String> sentTo, long sentNanos) {}
 
     /** One cargo's stretches of a record that begins at that offset. */
     private record Quoted(CargoId cargo, Turn.Quotes quotes, int offset) {
@@ -81,7 +81,7 @@ final class Dispatcher {
             long ownBytesPerSecond,
             long nowNanos) {
         Assigned first =
-                assigned(new CargoId(shard, term, frame.cargoes().getFirst().number()));
+                assigned(new CargoId(shard, term, frame.cargoes().getFirst().number()), nowNanos);
         String follower = followers.stream()
                 .filter(server -> !first.followers.contains(server.id()))
                 .min(Comparator.<Server, Boolean>comparing(server -> !server.equals(forwarder))
@@ -94,7 +94,7 @@ final class Dispatcher {
         boolean isOpen = routes.isOpen(forwarder.id(), follower, nowNanos);
         List<Turn.Cargo> forwarded = new ArrayList<>(frame.cargoes().size());
         for (Turn.Cargo cargo : frame.cargoes()) {
-            Assigned assigned = assigned(new CargoId(shard, term, cargo.number()));
+            Assigned assigned = assigned(new CargoId(shard, term, cargo.number()), nowNanos);
             if (!assigned.followers.contains(follower)) {
                 assigned.followers.add(follower);
                 if (isOpen) {
@@ -110,12 +110,16 @@ final class Dispatcher {
     }
 
     /** The array has so many bytes of headroom before the record. */
-    synchronized void beginRecord(int shard, long term, byte[] record, int headroom, List<Turn.Quotes> all) {
+    synchronized void beginRecord(
+            int shard, long term, byte[] record, int headroom, List<Turn.Quotes> all, long nowNanos) {
         Map<String, List<Quoted>> byFollower = new LinkedHashMap<>();
         for (Turn.Quotes quotes : all) {
             var cargo = new CargoId(shard, term, quotes.cargo());
             Assigned assigned = cargoes.remove(cargo);
-            for (String follower : assigned == null ? List.<String>of() : assigned.sentTo) {
+            if (assigned == null || nowNanos - assigned.sentNanos > Restorer.KEPT_NANOS / 2) {
+                continue;
+            }
+            for (String follower : assigned.sentTo) {
                 byFollower.computeIfAbsent(follower, _ -> new ArrayList<>()).add(new Quoted(cargo, quotes, headroom));
             }
         }
@@ -172,10 +176,10 @@ final class Dispatcher {
         return quotes;
     }
 
-    private Assigned assigned(CargoId cargo) {
+    private Assigned assigned(CargoId cargo, long nowNanos) {
         if (cargoes.size() >= MOST_CARGOES) {
             cargoes.pollFirstEntry();
         }
-        return cargoes.computeIfAbsent(cargo, _ -> new Assigned(new ArrayList<>(2), new ArrayList<>(2)));
+        return cargoes.computeIfAbsent(cargo, _ -> new Assigned(new ArrayList<>(2), new ArrayList<>(2), nowNanos));
     }
 }

@@ -150,7 +150,7 @@ public final class Forwarding {
         }
         int recordBytes = Objects.requireNonNull(turn.record()).size();
         return (term, record, completion) -> {
-            dispatcher.beginRecord(shard, term, record, record.length - recordBytes, quotes);
+            dispatcher.beginRecord(shard, term, record, record.length - recordBytes, quotes, nowNanos());
             log.append(term, record, committed -> {
                 dispatcher.endRecord(record, nowNanos());
                 completion.completed(committed);

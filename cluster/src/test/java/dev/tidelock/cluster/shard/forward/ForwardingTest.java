@@ -212,6 +212,17 @@ class ForwardingTest {
     }
 
     @Test
+    void aRoundThatOutlastsItsKeptCargoIsSentInFull() {
+        stream(5);
+        ByteString cargo = randomBytes(ITEMS * ITEM_BYTES);
+        prepare(cargo);
+        network.run(TimeUnit.NANOSECONDS.toMillis(Restorer.KEPT_NANOS));
+        commit(cargo);
+
+        assertAllArrived();
+    }
+
+    @Test
     void aRecordIsNeverMadeOfTheWrongCargo() {
         stream(5);
         ByteString cargo = randomBytes(ITEMS * ITEM_BYTES);
