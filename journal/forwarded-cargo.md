@@ -57,6 +57,15 @@ No run had a violation. Each figure is from one run, and times are in ms.
 
 At 26,000 the p99 was 62. Offered 40,000, it completed 26,546, so it does not fall back to four copies when it is behind. At 12,000 that build did not forward yet.
 
+**On 80 two-core machines,** under Quaymark at 800,000. These are the hottest `clearance`'s coordinator over minutes, in two runs with different hosts, so only the bytes compare exactly.
+
+| | MB/s to peers | Cores idle, of 2 |
+|---|--:|--:|
+| Before | 92 to 94 | 0.3 to 0.7 |
+| After | 48 to 55 | 0.4 to 0.9 |
+
+All servers together were spared 120 MB a second, and 97% of what was forwarded was used. One cargo was missed in three minutes, during the warm-up.
+
 **What it costs.** Six servers ran on nine shared cores, with forwarding on and off. Loopback has no uplink to spare, so this shows only the price.
 
 | Workload | | Servers' µs a put | Bytes; packets a put | The busiest server's MB/s | p50; p99 |

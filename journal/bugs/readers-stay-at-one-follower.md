@@ -6,6 +6,8 @@ A reader got its follower when its [feed](../follower-delivery.md) began, and ke
 
 Each steady reader now asks once a second whether another follower has more than one and a half readers' bytes less. One goes there at a time, and ever more rarely if that follower keeps failing, since the leader sends the reader's items until the new feed keeps up.
 
+On the 80 machines a follower whose host took 0.8 of its two cores then kept one reader of four. Each try with a second one failed, and cost the leader a few lapses, so the pause grew.
+
 [`readers_stay_at_one_follower.py`](../../faults/progress/readers_stay_at_one_follower.py) pauses a follower. Afterwards the two fed 0 and 4 readers, and now feed 2 and 2. `FollowersTest` and `ReaderReliefTest` have the rules.
 
 **Area:** progress
