@@ -70,6 +70,21 @@ class InboxTest {
     }
 
     @Test
+    void framesAndABacklogOfManyConnectorsEachGetAWholeBatch() {
+        IntStream.range(0, 400).forEach(task -> inbox.addRequest(port("busy" + task % 40), 64 << 10, _ -> {}));
+        List<String> frames = IntStream.range(0, 64).mapToObj(String::valueOf).toList();
+        frames.forEach(name -> inbox.addFrame(64 << 10, note(name)));
+
+        assertThat(inbox.runBatch(engine)).isEqualTo(32);
+        assertThat(ran).isEqualTo(frames.subList(0, 32));
+        assertThat(inbox.hasFrames()).isTrue();
+
+        assertThat(inbox.runBatch(engine)).isEqualTo(32);
+        assertThat(ran).isEqualTo(frames);
+        assertThat(inbox.hasFrames()).isFalse();
+    }
+
+    @Test
     void aFloodThatIsStillArrivingHoldsBackNoOtherConnector() {
         IntStream.range(0, 8).forEach(_ -> inbox.addRequest(port("busy"), 4 << 20, _ -> {}));
         inbox.runBatch(engine);
@@ -92,7 +107,7 @@ class InboxTest {
             inbox.runBatch(withLossy);
         }
 
-        assertThat(ran).containsExactly("neighbour", "frame [lossy x 2]", "flood", "take [lossy]", "other flood []");
+        assertThat(ran).containsExactly("frame [lossy x 2]", "neighbour", "flood", "take [lossy]", "other flood []");
         assertThat(inbox.bytes()).isZero();
     }
 
@@ -116,7 +131,7 @@ class InboxTest {
 
         inbox.runBatch(withLossy);
 
-        assertThat(ran).containsExactly("neighbour", "frame", "flood");
+        assertThat(ran).containsExactly("frame", "neighbour", "flood");
     }
 
     @Test
@@ -151,14 +166,14 @@ class InboxTest {
         PortName plain = new PortName("lossy", "in");
         inbox.addRequest(plain, 4 << 20, note("flood"));
         inbox.addRequest(port("lossy"), 0, note("take"));
-        inbox.addFrame(100, note("frame"));
+        inbox.addFrame(100, _ -> ran.add("frame " + expected));
         inbox.addRequest(port("lossy"), 8 << 20, note("many takes"));
         inbox.addRequest(plain, 0, note("put"));
         while (!inbox.isEmpty()) {
             inbox.runBatch(withLossy);
         }
 
-        assertThat(ran).containsExactly("take", "frame", "flood", "many takes", "put");
+        assertThat(ran).containsExactly("frame [lossy x 2]", "take", "flood", "many takes", "put");
     }
 
     @Test
