@@ -271,6 +271,7 @@ final class RunningMember implements Member {
     @Override
     public void noteWait(String connector, long nanos) {
         trends.noteWait(connector, nanos);
+        meter.noteWait(connector, nanos);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.balance;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Planner.Tolerance;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * no thread or clock: times are seconds on its caller's. Any thread may call it.
  */
 public final class Balancer {
-    /** So long must something be clearly amiss before anything is done. */
-    private static final double AMISS_SECONDS = 2;
-
-    /** If this many changes are needed at once, or a new leader, and the load has shifted, the whole cluster is evened out closely. */
+    /**
+     * If the load has shifted since the whole cluster was last evened out, that is done again: for this many changes at once, for a new
+     * leader, or for any relief just after the shift.
+     */
     private static final int UPHEAVAL = 3;
 
     /** That lasts this long, whatever is left: real machines always differ a little, so it would never end by itself. */
@@ -58,6 +60,8 @@ public final class Balancer {
     private record Heard(double at, int machineCores, Set<Integer> led, boolean demoted) {}
 
     private final Demands demands = new Demands();
+    private final Lateness lateness = new Lateness();
+    private final Triage triage = new Triage();
     private final Corrections corrections = new Corrections();
     private final Speeds speeds = new Speeds();
     private final Cooldowns<PartName> partRests = new Cooldowns<>(8);
@@ -73,9 +77,11 @@ public final class Balancer {
     /** That for which the whole cluster was last evened out. */
     private Spread evenedOut = Spread.NONE;
 
+    private Spread lastSpread = Spread.NONE;
+    private Set<String> lastStandIns = Set.of();
     private double reviewed = Double.NaN;
-    private double amissSince = Double.POSITIVE_INFINITY;
-    private double lastAmiss = Double.NEGATIVE_INFINITY;
+    private double lastShift = Double.NEGATIVE_INFINITY;
+    private double lastFailover = Double.NEGATIVE_INFINITY;
     private double lastUpheaval = Double.NEGATIVE_INFINITY;
 
     /** Takes in the servers' measurements, and returns what to do. Each decision must be {@linkplain #ended ended}. */
@@ -89,23 +95,52 @@ public final class Balancer {
     }
 
     private List<Decision> decide(LoadSnapshot seen, double now) {
+        Spread spread = Spread.of(seen);
+        Set<String> standIns = Triage.standIns(seen);
+        noteShift(spread, standIns, now);
+        Set<String> overloaded = Planner.overloaded(withSpeeds(seen, speeds::presentOf));
+        boolean shifted = now - lastShift <= SETTLING_SECONDS;
+        Triage.Verdict verdict = triage.judge(seen, overloaded, shifted, now);
         if (now - lastUpheaval > SETTLING_SECONDS) {
-            boolean calm = now - lastAmiss > SETTLING_SECONDS;
-            List<Decision> needed = Planner.plan(seen, calm ? Tolerance.CALM : Tolerance.WIDE);
-            amissSince = needed.isEmpty() ? Double.POSITIVE_INFINITY : Math.min(amissSince, now);
-            if (now - amissSince < AMISS_SECONDS) {
-                return List.of();
-            }
-            amissSince = Double.POSITIVE_INFINITY;
-            lastAmiss = calm ? now : lastAmiss;
-            boolean few = needed.size() < UPHEAVAL && needed.stream().noneMatch(Decision.Lead.class::isInstance);
-            if (few || !Spread.of(seen).differsFrom(evenedOut)) {
+            LoadSnapshot wary = withSpeeds(seen, machine -> speedOf(machine, verdict));
+            List<Decision> needed = Planner.plan(wary, Tolerance.WIDE, verdict);
+            int enough = shifted && !verdict.due().isEmpty() ? 1 : UPHEAVAL;
+            boolean few = needed.size() < enough && needed.stream().noneMatch(Decision.Lead.class::isInstance);
+            if (few || !spread.differsFrom(evenedOut)) {
                 return needed;
             }
             lastUpheaval = now;
         }
-        evenedOut = Spread.of(seen);
-        return Planner.plan(seen, Tolerance.NARROW);
+        evenedOut = spread;
+        return Planner.plan(
+                seen,
+                Tolerance.NARROW,
+                verdict.and(Sets.difference(seen.capacities().keySet(), standIns)));
+    }
+
+    /** A machine is given only what it could have borne all along. One that does no harm keeps what it can bear by either measure. */
+    private double speedOf(String machine, Triage.Verdict verdict) {
+        double present = speeds.presentOf(machine);
+        double trusted = speeds.of(machine);
+        if (verdict.harmful().contains(machine)) {
+            return present;
+        }
+        return verdict.due().contains(machine) ? Math.max(present, trusted) : Math.min(present, trusted);
+    }
+
+    /** After a failover, connectors stand still and catch up. That is no shift, and a new leader of the catalog has seen nothing else. */
+    private void noteShift(Spread spread, Set<String> standIns, double now) {
+        if (!lastStandIns.containsAll(standIns)) {
+            lastFailover = now;
+        }
+        lastStandIns = standIns;
+        if (now - lastFailover <= SETTLING_SECONDS && spread.hasServersOf(lastSpread)) {
+            lastSpread = spread;
+            evenedOut = spread;
+        } else if (spread.differsFrom(lastSpread)) {
+            lastSpread = spread;
+            lastShift = now;
+        }
     }
 
     public synchronized void ended(Decision decision, boolean done, double now) {
@@ -185,7 +220,8 @@ public final class Balancer {
         if (loadSnapshot != null) {
             correct(loadSnapshot, machines, seconds);
         }
-        demands.note(catalog, loads.values(), disturbedUntil.keySet(), seconds);
+        lateness.note(loads.values(), seconds);
+        triage.noteLagging(demands.note(catalog, loads.values(), disturbedUntil.keySet(), lateness.late(), seconds));
     }
 
     private void correct(LoadSnapshot last, Map<String, List<Usage>> machines, double seconds) {
@@ -199,6 +235,13 @@ public final class Balancer {
                                 .mapToDouble(usage -> usage.cpu() - usage.compiling())
                                 .sum()),
                 seconds);
+    }
+
+    /** {@code seen} has the {@linkplain Speeds#of trusted} speeds. */
+    private LoadSnapshot withSpeeds(LoadSnapshot seen, ToDoubleFunction<String> speed) {
+        Map<String, Double> capacities = new HashMap<>(seen.capacities());
+        capacities.replaceAll((machine, cores) -> cores / speeds.of(machine) * speed.applyAsDouble(machine));
+        return seen.withCapacities(capacities);
     }
 
     private LoadSnapshot draw(Catalog catalog, double now) {

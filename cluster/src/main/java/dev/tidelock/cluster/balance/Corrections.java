@@ -13,7 +13,7 @@ final class Corrections {
     private static final double TELLING_CORES = 0.1;
 
     /** As shares of the reckoning. A machine that cannot keep up uses less than it needs, so less is taken off. */
-    private static final double MOST_ADDED = 0.4;
+    private static final double MOST_ADDED = 0.6;
 
     private static final double MOST_TAKEN = 0.15;
 

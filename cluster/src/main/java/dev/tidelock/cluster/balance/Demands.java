@@ -11,6 +11,7 @@ import dev.tidelock.cluster.load.Traffic;
 import dev.tidelock.cluster.load.Usage;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -31,14 +32,26 @@ final class Demands {
     /** Machines differ by this much, so only engine time beyond this many times the estimate is a surplus. */
     private static final double TOLERATED = 2;
 
+    /** A connector whose puts queue completes less than it is offered, so only over this time is it believed to want less. */
+    private static final double STARVING_SECONDS = 30;
+
+    /** One that completes this many times what it asked for is working off a backlog. */
+    private static final double CATCHING_UP = 1.15;
+
     private final Map<PartName, Demand> demands = new HashMap<>();
 
     Map<PartName, Demand> all() {
         return demands;
     }
 
-    /** {@code disturbed} connectors are moving, or catching up after that, so their rates mean nothing. */
-    void note(Catalog catalog, Collection<ServerLoad> loads, Set<String> disturbed, double seconds) {
+    /**
+     * Returns those of the {@code late} connectors that are known not to be catching up.
+     *
+     * @param disturbed connectors that are moving, or catching up after that, so that their rates mean nothing
+     */
+    Set<String> note(
+            Catalog catalog, Collection<ServerLoad> loads, Set<String> disturbed, Set<String> late, double seconds) {
+        Set<String> lagging = new HashSet<>();
         forgetIdle(catalog, loads, disturbed);
         for (ServerLoad load : loads) {
             double firing = firing(load);
@@ -51,7 +64,16 @@ final class Demands {
             for (ServerLoad.PartLoad part : load.parts()) {
                 Layout.PartPlace place = placeOf(catalog, part);
                 Traffic traffic = part.traffic();
-                if (place != null && traffic != null && !disturbed.contains(part.connector())) {
+                if (place == null || disturbed.contains(part.connector())) {
+                    continue;
+                }
+                PartName name = new PartName(part.deployment(), place.origin());
+                Demand known = demands.get(name);
+                boolean isLate = late.contains(part.connector());
+                if (isLate && known != null && part.waitSeconds() != null && !isCatchingUp(known, traffic)) {
+                    lagging.add(part.connector());
+                }
+                if (traffic != null) {
                     double share = firing == 0 ? 0 : Costs.firing(traffic) / firing;
                     Demand measured = new Demand(
                             traffic,
@@ -59,16 +81,22 @@ final class Demands {
                             engines == 0 ? 0 : engine(catalog, part) / engines * running,
                             part.clientSite(),
                             part.buffers().bytes());
-                    demands.compute(
-                            new PartName(part.deployment(), place.origin()),
-                            (_, known) -> smoothed(
+                    demands.put(
+                            name,
+                            smoothed(
                                     Objects.requireNonNullElse(
                                             known, new Demand(traffic, 0, measured.engine(), null, 0)),
                                     measured,
+                                    isLate,
                                     seconds));
                 }
             }
         }
+        return lagging;
+    }
+
+    private static boolean isCatchingUp(Demand known, @Nullable Traffic traffic) {
+        return traffic != null && traffic.uses() > CATCHING_UP * known.traffic().uses();
     }
 
     private static Layout.@Nullable PartPlace placeOf(Catalog catalog, ServerLoad.PartLoad part) {
@@ -102,11 +130,12 @@ final class Demands {
         });
     }
 
-    private static Demand smoothed(Demand known, Demand measured, double seconds) {
+    private static Demand smoothed(Demand known, Demand measured, boolean late, double seconds) {
         double before = known.traffic().uses();
         double now = measured.traffic().uses();
         boolean changing = now > CHANGE * before || before > CHANGE * now;
-        double weight = -Math.expm1(-seconds / (changing ? CHANGING_SECONDS : STEADY_SECONDS));
+        double span = late && now < before ? STARVING_SECONDS : changing && !late ? CHANGING_SECONDS : STEADY_SECONDS;
+        double weight = -Math.expm1(-seconds / span);
         return new Demand(
                 known.traffic().towards(measured.traffic(), weight),
                 known.surplus() - Math.expm1(-seconds / SURPLUS_SECONDS) * (measured.surplus() - known.surplus()),

@@ -34,6 +34,22 @@ record LoadSnapshot(
         Set<Integer> restingShards,
         Set<Integer> shunned) {
 
+    LoadSnapshot withCapacities(Map<String, Double> others) {
+        return new LoadSnapshot(
+                catalog,
+                others,
+                corrections,
+                present,
+                leaders,
+                demands,
+                underWay,
+                disturbed,
+                restingParts,
+                broughtNear,
+                restingShards,
+                shunned);
+    }
+
     /**
      * What a part asks of the machines that run it.
      *

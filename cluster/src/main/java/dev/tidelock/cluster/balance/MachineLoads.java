@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -209,6 +210,14 @@ final class MachineLoads {
         seat(group, leader);
         group.pieces.forEach(piece -> chargeLinks(piece, 1));
         chargeGroup(group, 1);
+    }
+
+    /** A figure as it would be if those pieces ran nowhere. */
+    double without(List<Piece> pieces, DoubleSupplier figure) {
+        pieces.forEach(piece -> resize(piece.group, piece, -1));
+        double result = figure.getAsDouble();
+        pieces.forEach(piece -> resize(piece.group, piece, 1));
+        return result;
     }
 
     /** As {@link #move}, and for good. */

@@ -4,6 +4,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.balance.MachineLoads.Group;
 import dev.tidelock.cluster.balance.MachineLoads.Machine;
 import dev.tidelock.cluster.balance.MachineLoads.Piece;
+import dev.tidelock.cluster.balance.Triage.Verdict;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Mobility;
 import dev.tidelock.cluster.catalog.Shard;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what to change. The result depends on its arguments alone. */
@@ -42,6 +45,13 @@ final class Planner {
 
     static final int CHANGES_AT_ONCE = 24;
     private static final int MOVES_PER_SHARD = 3;
+
+    private static final int MOST_EVICTED = 5;
+
+    /** A large part moves only to where it has this share of the strain, or the second if it suffers. */
+    private static final double LARGE_MARGIN = 0.7;
+
+    private static final double SUFFERING_MARGIN = 0.8;
 
     private static final double COMFORT_BAND = 1.5;
 
@@ -84,6 +94,7 @@ final class Planner {
 
     private final LoadSnapshot loadSnapshot;
     private final Tolerance tolerance;
+    private final Verdict verdict;
     private final MachineLoads machineLoads;
     private final double mean;
     /** The strain to aim for. */
@@ -97,7 +108,8 @@ final class Planner {
     private final Map<Integer, Integer> movesByShard = new HashMap<>();
     private @Nullable List<Group> cheapest;
 
-    private Planner(LoadSnapshot loadSnapshot, Tolerance tolerance) {
+    private Planner(LoadSnapshot loadSnapshot, Tolerance tolerance, Verdict verdict) {
+        this.verdict = verdict;
         this.loadSnapshot = loadSnapshot;
         this.tolerance = tolerance;
         machineLoads = new MachineLoads(loadSnapshot);
@@ -114,9 +126,18 @@ final class Planner {
         loadSnapshot.underWay().forEach(this::reserve);
     }
 
+    /** The machines that have clearly more than their share. */
+    static Set<String> overloaded(LoadSnapshot loadSnapshot) {
+        Planner planner = new Planner(EngineLimit.applyTo(loadSnapshot), Tolerance.CALM, Verdict.NONE);
+        return planner.machineLoads.machines().stream()
+                .filter(machine -> machine.working && machine.strain() > planner.limit(Tolerance.CALM))
+                .map(machine -> machine.name)
+                .collect(Collectors.toSet());
+    }
+
     /** Changes that may all be made at once. */
-    static List<Decision> plan(LoadSnapshot loadSnapshot, Tolerance tolerance) {
-        Planner planner = new Planner(EngineLimit.applyTo(loadSnapshot), tolerance);
+    static List<Decision> plan(LoadSnapshot loadSnapshot, Tolerance tolerance, Verdict verdict) {
+        Planner planner = new Planner(EngineLimit.applyTo(loadSnapshot), tolerance, verdict);
         planner.returnLeads();
         planner.relieveMachines();
         planner.tidy();
@@ -143,7 +164,7 @@ final class Planner {
 
     private void relieveMachines() {
         Set<Machine> open = new LinkedHashSet<>(machineLoads.machines());
-        open.removeIf(machine -> !machine.working);
+        open.removeIf(machine -> !machine.working || !verdict.due().contains(machine.name));
         while (hasRoom()) {
             Machine busiest = open.stream()
                     .max(Comparator.comparingDouble(Machine::strain))
@@ -165,13 +186,17 @@ final class Planner {
                 100 * machine.strain(),
                 machine.capacity,
                 100 * mean);
+        if (moveLargest(machine, this::needsAMachine, reason)) {
+            return true;
+        }
         Option best = null;
         double mostRelief = 0;
         // Where all parts are small, no one move could be worth its share of the machine's work.
         double leastRelief = Math.min(tolerance.leastRelief() * machine.cores, tolerance.toll() * largestPart(machine));
         for (Group group : machine.groups) {
             for (Piece piece : movable(group)) {
-                Option option = bestMove(piece, machine, leastRelief);
+                boolean stays = needsAMachine(piece) && !tolerance.equals(Tolerance.NARROW);
+                Option option = stays ? null : bestMove(piece, machine, leastRelief);
                 if (option != null) {
                     mostRelief = Math.max(mostRelief, option.relief());
                     best = best == null || option.worth() > best.worth() ? option : best;
@@ -184,7 +209,75 @@ final class Planner {
         if (best != null) {
             move(best.piece(), best.to(), reason);
         }
-        return best != null;
+        return best != null || moveLargest(machine, piece -> isMainLoad(piece, machine), reason);
+    }
+
+    /** In haste it must be more than the machine's whole share, since a swap pauses several parts. */
+    private boolean isMainLoad(Piece piece, Machine machine) {
+        return verdict.harmful().contains(machine.name)
+                ? piece.leading > level * machine.capacity
+                : 2 * piece.leading > piece.group.leading;
+    }
+
+    private boolean needsAMachine(Piece piece) {
+        return piece.leading > level * machineLoads.largestCapacity();
+    }
+
+    /**
+     * A large part gains nothing by joining another machine's parts. So it goes where it would be best off
+     * alone, and those leave at the same time.
+     */
+    private boolean moveLargest(Machine machine, Predicate<Piece> wanted, String reason) {
+        Piece piece = machine.groups.stream()
+                .filter(group -> group.head.equals(machine))
+                .flatMap(group -> movable(group).stream())
+                .max(Comparator.comparingDouble(candidate -> candidate.leading))
+                .filter(wanted)
+                .orElse(null);
+        if (piece == null) {
+            return false;
+        }
+        double margin = verdict.suffering().contains(piece.deployment.name()) ? SUFFERING_MARGIN : LARGE_MARGIN;
+        double alone = machineLoads.without(evictable(piece.group, piece), machine::strain);
+        Group best = null;
+        double least = Double.MAX_VALUE;
+        for (Group to : machineLoads.groups()) {
+            if (!isOpen(to) || !mayGo(piece, to) || pilesUp(piece, to)) {
+                continue;
+            }
+            List<Piece> evicted = evictable(to, piece);
+            double there = machineLoads.without(evicted, () -> withMove(piece, to, to.head::strain));
+            double gain = (alone - there) * machine.capacity;
+            if (Math.min(there / alone, machine.capacity / to.head.capacity) <= margin && gain > copying(piece, to)) {
+                double work =
+                        evicted.stream().mapToDouble(other -> other.leading).sum();
+                double stress = machineLoads.without(evicted, () -> withMove(piece, to, machineLoads::stress))
+                        + usualPrice() * work;
+                if (stress < least) {
+                    best = to;
+                    least = stress;
+                }
+            }
+        }
+        if (best == null) {
+            return false;
+        }
+        List<Piece> evicted = evictable(best, piece);
+        move(piece, best, reason);
+        for (Piece other : evicted) {
+            if (best.head.strain() > limit(Tolerance.NARROW)) {
+                moveToBest(other, targets(other), "it makes room for " + piece.deployment.name());
+            }
+        }
+        return true;
+    }
+
+    private List<Piece> evictable(Group group, Piece newcomer) {
+        return movable(group).stream()
+                .filter(piece -> !piece.deployment.equals(newcomer.deployment) && piece.leading < newcomer.leading / 2)
+                .limit(Math.min(
+                        MOST_EVICTED, CHANGES_AT_ONCE - loadSnapshot.underWay().size() - decisions.size() - 1))
+                .toList();
     }
 
     private static double largestPart(Machine machine) {
@@ -237,12 +330,13 @@ final class Planner {
     }
 
     private @Nullable Option bestMove(Piece piece, Machine machine, double leastRelief) {
-        double toll = toll(machine) * (piece.group.head.equals(machine) ? piece.leading : piece.following);
-        double least = Math.max(leastRelief, toll);
+        double least = Math.max(leastRelief, toll(machine, piece));
+        double windfall = tolerance.equals(Tolerance.NARROW) ? 0 : windfall(piece, machine);
         double strain = machine.strain();
         Option best = null;
         for (Group to : targets(piece)) {
-            double relief = (machineLoads.stress() - withMove(piece, to, machineLoads::stress)) / machine.price();
+            double relief =
+                    (machineLoads.stress() - withMove(piece, to, machineLoads::stress) - windfall) / machine.price();
             String clients = piece.demand.clientSite();
             if (site(piece.group).equals(clients) && !site(to).equals(clients)) {
                 relief *= AWAY_FROM_CLIENTS;
@@ -250,13 +344,30 @@ final class Planner {
             if (pilesUp(piece, to)) {
                 relief *= BESIDE_SIBLINGS;
             }
-            relief -=
-                    Costs.copying(piece.demand.backlogBytes(), to.shard.copies().size());
+            relief -= copying(piece, to);
             if (relief > (best == null ? least : best.relief()) && withMove(piece, to, machine::strain) < strain) {
                 best = new Option(piece, to, relief);
             }
         }
         return best;
+    }
+
+    /** What the piece's leaving would gain its other followers, beyond what it would gain usual ones. A slow follower delays no commit. */
+    private double windfall(Piece piece, Machine relieved) {
+        return piece.group.followers.stream()
+                .filter(follower -> !follower.equals(relieved))
+                .mapToDouble(follower -> follower.stress() - machineLoads.without(List.of(piece), follower::stress))
+                .map(gain -> Math.max(0, gain - usualPrice() * piece.following))
+                .sum();
+    }
+
+    /** The stress that a further core of work adds to a machine that has its share. */
+    private double usualPrice() {
+        return 4 * Math.pow(level, 3) / machineLoads.largestCapacity();
+    }
+
+    private static double copying(Piece piece, Group to) {
+        return Costs.copying(piece.demand.backlogBytes(), to.shard.copies().size());
     }
 
     /** Moves that even out nothing, and so must leave every machine at ease. */
@@ -271,10 +382,7 @@ final class Planner {
                     moveToBest(piece, targets(piece), "the server of shard " + group.shard.id() + " has left");
                 } else if (clients != null
                         && !clients.equals(site(group))
-                        && NEARNESS * piece.leading
-                                > Costs.copying(
-                                        piece.demand.backlogBytes(),
-                                        group.shard.copies().size())
+                        && NEARNESS * piece.leading > copying(piece, group)
                         && !loadSnapshot.broughtNear().contains(piece.name())) {
                     List<Group> near = targets(piece).stream()
                             .filter(to -> clients.equals(site(to)) && !pilesUp(piece, to) && hasRoomFor(piece, to))
@@ -351,11 +459,13 @@ final class Planner {
                             .limit(1)
                             .forEach(targets::add)));
         }
-        return targets.stream()
-                .filter(to -> Mobility.allows(loadSnapshot.catalog(), piece.deployment.layout(), piece.place, to.shard)
-                        && (to.shard.lentTo() == null || !Leads.isTied(piece.place))
-                        && (!Leads.isHub(piece.place) || to.shard.site().equals(piece.group.shard.site())))
-                .toList();
+        return targets.stream().filter(to -> mayGo(piece, to)).toList();
+    }
+
+    private boolean mayGo(Piece piece, Group to) {
+        return Mobility.allows(loadSnapshot.catalog(), piece.deployment.layout(), piece.place, to.shard)
+                && (to.shard.lentTo() == null || !Leads.isTied(piece.place))
+                && (!Leads.isHub(piece.place) || to.shard.site().equals(piece.group.shard.site()));
     }
 
     private List<Group> cheapest() {
@@ -419,6 +529,21 @@ final class Planner {
     private String site(Group group) {
         Server leader = loadSnapshot.catalog().server(group.leader);
         return Objects.requireNonNull(leader).site();
+    }
+
+    /** The relief, in cores, that a move of the piece must bring the machine. */
+    private double toll(Machine machine, Piece piece) {
+        boolean led = piece.group.head.equals(machine);
+        if (tolerance.equals(Tolerance.NARROW)) {
+            return tolerance.toll() * (led ? piece.leading : piece.following);
+        }
+        return (isBystander(piece, machine) ? tolerance.toll() : toll(machine)) * piece.leading;
+    }
+
+    /** It keeps up, and would be paused for another connector's sake, or for a follower, for which its commits need not wait. */
+    private boolean isBystander(Piece piece, Machine machine) {
+        return !verdict.suffering().contains(piece.deployment.name())
+                && (!piece.group.head.equals(machine) || verdict.harmful().contains(machine.name));
     }
 
     private double toll(Machine machine) {

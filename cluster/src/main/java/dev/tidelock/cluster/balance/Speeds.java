@@ -37,6 +37,12 @@ final class Speeds {
 
     private static final double STEAL_SECONDS = 15;
 
+    private static final double PRESENT_STEAL_SECONDS = 2;
+
+    /** A third of what a machine can do goes to packets and wake-ups whatever its load, so steal comes out of the rest. */
+    private static final double STEAL_WEIGHT = 1.5;
+
+    private final Map<String, Double> presentSteal = new HashMap<>();
     private final Map<String, Double> steal = new HashMap<>();
     private final Map<String, Double> smoothed = new HashMap<>();
     private final Map<String, Double> speeds = new HashMap<>();
@@ -54,9 +60,9 @@ final class Speeds {
                         .map(servers -> servers.getFirst().stolen())
                         .toList());
         machines.forEach((machine, servers) -> {
-            double before = steal.getOrDefault(machine, 0.0);
             double beyond = servers.getFirst().stolen() - usualSteal;
-            steal.put(machine, before - Math.expm1(-seconds / STEAL_SECONDS) * (beyond - before));
+            smooth(steal, machine, beyond, seconds / STEAL_SECONDS);
+            smooth(presentSteal, machine, beyond, seconds / PRESENT_STEAL_SECONDS);
         });
         // Limited, so that one long pause cannot make a machine slow.
         double weight = Math.min(seconds / SMOOTHING_SECONDS, 1 - NOTABLY_SLOW);
@@ -70,9 +76,25 @@ final class Speeds {
         });
     }
 
+    /** What it can be trusted with, to go by the last minute or so. */
     double of(String machine) {
-        double stolen = STEAL_STEP * Math.floor(steal.getOrDefault(machine, 0.0) / STEAL_STEP);
-        return Math.max(SLOWEST, Math.min(speeds.getOrDefault(machine, 1.0), 1 - stolen));
+        return speed(speeds.getOrDefault(machine, 1.0), steal.getOrDefault(machine, 0.0));
+    }
+
+    /** What it has had in the last few seconds. */
+    double presentOf(String machine) {
+        boolean well = smoothed.getOrDefault(machine, 1.0) > WELL || speeds.getOrDefault(machine, 1.0) == 1;
+        return speed(
+                well ? 1 : smoothed.getOrDefault(machine, 1.0), STEAL_WEIGHT * presentSteal.getOrDefault(machine, 0.0));
+    }
+
+    private static double speed(double granted, double stolen) {
+        return Math.max(SLOWEST, Math.min(granted, 1 - STEAL_STEP * Math.floor(stolen / STEAL_STEP)));
+    }
+
+    private static void smooth(Map<String, Double> figures, String machine, double latest, double spans) {
+        double before = figures.getOrDefault(machine, 0.0);
+        figures.put(machine, before - Math.expm1(-spans) * (latest - before));
     }
 
     /** The share of the time that its servers asked for which the machine gave them. */

@@ -32,6 +32,11 @@ record Spread(Map<PartName, Double> shares, Set<String> servers) {
         return Costs.firing(demand.traffic()) + Costs.following(demand.traffic()) + demand.surplus();
     }
 
+    /** True also if there was no earlier one. */
+    boolean hasServersOf(Spread earlier) {
+        return earlier.equals(NONE) || servers.equals(earlier.servers);
+    }
+
     /** Whether servers have come or gone since then, or much of the load has passed to other parts. */
     boolean differsFrom(Spread earlier) {
         double gained = shares.entrySet().stream()

@@ -62,6 +62,7 @@ public final class Meter {
     private final CatalogView view;
     private final Tally tally;
     private final Processor processor = new Processor();
+    private final PutWaits putWaits = new PutWaits();
     private final Recent<Processor.Totals> usage = new Recent<>();
     private final Map<Integer, Led> led = new ConcurrentHashMap<>();
 
@@ -75,6 +76,10 @@ public final class Meter {
 
     public ClientLocator audience() {
         return clientLocator;
+    }
+
+    public void noteWait(String connector, long nanos) {
+        putWaits.note(connector, nanos, Time.nanos());
     }
 
     public void serve(Calls calls) {
@@ -132,7 +137,8 @@ public final class Meter {
                             shard,
                             latest.traffic(part, span),
                             sites.get(new ClientLocator.Seat(part.connector(), shard)),
-                            BufferTotals.of(row.layout(), List.of(part))));
+                            BufferTotals.of(row.layout(), List.of(part)),
+                            putWaits.meanSeconds(part.connector(), Time.nanos())));
                 }
             }
         });

@@ -155,7 +155,8 @@ public final class Ranking {
                                 shard,
                                 Traffic.NONE,
                                 null,
-                                BufferTotals.of(row.layout(), List.of())));
+                                BufferTotals.of(row.layout(), List.of()),
+                                null));
     }
 
     private Top.ConnectorLoad connector(Deployment deployment) {

@@ -25,6 +25,7 @@ public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts, bo
      *
      * @param traffic null if the part has only just started here
      * @param clientSite where most of its clients are; null if that is not known
+     * @param waitSeconds the mean of its latest puts, from arrival to answer; null if it has had none, and from release 0.6.0
      */
     public record PartLoad(
             String connector,
@@ -32,5 +33,6 @@ public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts, bo
             int shard,
             @Nullable Traffic traffic,
             @Nullable String clientSite,
-            BufferTotals buffers) {}
+            BufferTotals buffers,
+            @Nullable Double waitSeconds) {}
 }

@@ -43,6 +43,15 @@ final class World {
     private static final double CORES_PER_CLIENT = 0.004;
     private static final double IDLE_CORES = 0.2;
     private static final double MOVE_SECONDS = 2;
+    private static final double PAUSE_SECONDS = 0.3;
+
+    /** A put's wait on an idle machine, and behind its writer's whole window. */
+    private static final double LEAST_WAIT_SECONDS = 0.008;
+
+    private static final double MOST_WAIT_SECONDS = 0.12;
+
+    /** The work that fills a machine. Its batches grow with its load, so real ones are busy by about the cube root of that. */
+    private static final double FULL_CORES = 3.9;
 
     /** What one part does for each of its connector's puts. */
     private record Role(double puts, double takes, int clients, int neighbours) {}
@@ -65,6 +74,12 @@ final class World {
     /** How many times as long as others a machine's processor takes for the same work. */
     final Map<String, Double> dearness = new HashMap<>();
 
+    /** The share of its time that a machine's host takes. Unlike a speed, its servers can read that. */
+    final Map<String, Double> steal = new HashMap<>();
+
+    /** By connector, how many seconds' worth of puts its writers hold. */
+    final Map<String, Double> behind = new HashMap<>();
+
     final Map<String, String> clientSites = new HashMap<>();
     final Map<String, Long> backlogs = new HashMap<>();
     final Set<String> silent = new HashSet<>();
@@ -78,7 +93,8 @@ final class World {
     double now;
 
     private final Random random;
-    private final Balancer balancer = new Balancer();
+    private final Map<Integer, String> standIns = new HashMap<>();
+    private Balancer balancer = new Balancer();
     private final Map<List<Object>, Role> roles = new HashMap<>();
     private final List<Made> underWay = new ArrayList<>();
     private int servers;
@@ -143,6 +159,31 @@ final class World {
         }
     }
 
+    /** Its shards go to their next copies, and their connectors stand still for a second. */
+    void kill(String server) {
+        silent.add(server);
+        catalog.dataShards().stream()
+                .filter(shard -> shard.preferred().equals(server))
+                .forEach(shard -> {
+                    standIns.put(
+                            shard.id(),
+                            shard.copies().stream()
+                                    .filter(copy -> !copy.equals(server))
+                                    .findFirst()
+                                    .orElseThrow());
+                    catalog.deployments().on(shard.id()).forEach(row -> behind.merge(row.name(), 1.0, Double::sum));
+                });
+    }
+
+    /** As when the catalog gets a new leader. */
+    void replaceBalancer() {
+        balancer = new Balancer();
+    }
+
+    String leader(Shard shard) {
+        return standIns.getOrDefault(shard.id(), shard.preferred());
+    }
+
     void edit(Consumer<Edit> change) {
         catalog = Catalogs.edited(catalog, change);
     }
@@ -193,7 +234,7 @@ final class World {
                     shard.copies()
                             .forEach(server -> cores.merge(
                                     server,
-                                    server.equals(shard.preferred()) ? leading(deployment, part) : following,
+                                    server.equals(leader(shard)) ? leading(deployment, part) : following,
                                     Double::sum));
                 }));
         cores.replaceAll((server, usual) -> usual * dearness.getOrDefault(server, 1.0));
@@ -226,7 +267,7 @@ final class World {
 
     /** Where the part is led. */
     Server serverOf(PartPlace part) {
-        return catalog.requireServer(shard(part.shard()).preferred()).server();
+        return catalog.requireServer(leader(shard(part.shard()))).server();
     }
 
     /** Divides each connector that is offered over so many puts a second, or half as many if it is cut, as an operator would. */
@@ -320,6 +361,7 @@ final class World {
             case Decision.Lead lead -> edit(edit -> edit.put(shard(lead.shard()).ledBy(lead.to())));
             case Decision.Move move -> {
                 if (!movesFail) {
+                    behind.merge(move.connector(), PAUSE_SECONDS, Double::sum);
                     put(move.connector(), layout(move.connector()).moved(move.shard(), move.toShard()));
                 }
             }
@@ -330,8 +372,20 @@ final class World {
 
     private Map<String, ServerLoad> measure() {
         Map<String, List<ServerLoad.PartLoad>> parts = new HashMap<>();
+        Map<String, Double> cores = cores();
         catalog.deployments().stream().forEach(deployment -> {
-            double swing = Math.max(0, 1 + noise * random.nextGaussian());
+            double fullness = deployment.layout().parts().stream()
+                    .map(part -> serverOf(part).id())
+                    .mapToDouble(server -> Math.cbrt(cores.getOrDefault(server, 0.0) / FULL_CORES) / speed(server))
+                    .max()
+                    .orElseThrow();
+            double wanted = 1 + behind.getOrDefault(deployment.name(), 0.0);
+            double completed = Math.min(wanted, 1 / fullness);
+            behind.put(deployment.name(), wanted - completed);
+            double wait = wanted > completed
+                    ? MOST_WAIT_SECONDS
+                    : Math.min(MOST_WAIT_SECONDS, LEAST_WAIT_SECONDS / (1 - fullness));
+            double swing = completed * Math.max(0, 1 + noise * random.nextGaussian());
             for (PartPlace part : deployment.layout().parts()) {
                 parts.computeIfAbsent(serverOf(part).id(), _ -> new ArrayList<>())
                         .add(new ServerLoad.PartLoad(
@@ -340,19 +394,23 @@ final class World {
                                 part.shard(),
                                 traffic(deployment, part, swing),
                                 clientSites.get(deployment.name()),
-                                new BufferTotals(0, backlogs.getOrDefault(deployment.name(), 0L), 0, 0, 0, List.of())));
+                                new BufferTotals(0, backlogs.getOrDefault(deployment.name(), 0L), 0, 0, 0, List.of()),
+                                role(deployment, part).puts() > 0 ? wait : null));
             }
         });
         Map<String, Set<Integer>> led = catalog.dataShards().stream()
-                .collect(Collectors.groupingBy(Shard::preferred, Collectors.mapping(Shard::id, Collectors.toSet())));
+                .collect(Collectors.groupingBy(this::leader, Collectors.mapping(Shard::id, Collectors.toSet())));
         Map<String, ServerLoad> loads = new HashMap<>();
-        cores().entrySet().stream()
+        cores.entrySet().stream()
                 .sorted(Map.Entry.comparingByKey())
                 .filter(server -> !silent.contains(server.getKey()))
                 .forEach(server -> loads.put(
                         server.getKey(),
                         new ServerLoad(
-                                usage(server.getValue(), speed(server.getKey())),
+                                usage(
+                                        server.getValue(),
+                                        speed(server.getKey()),
+                                        steal.getOrDefault(server.getKey(), 0.0)),
                                 led.getOrDefault(server.getKey(), Set.of()),
                                 parts.getOrDefault(server.getKey(), List.of()).stream()
                                         .filter(part -> !Traffic.NONE.equals(part.traffic()))
@@ -363,7 +421,7 @@ final class World {
     }
 
     /** Threads wait for their own machine's work, and for whatever else has taken its time. */
-    private Usage usage(double cores, double speed) {
+    private Usage usage(double cores, double speed, double stolen) {
         double busy = Math.min(cores, speed);
         double waiting = busy * (0.1 + 0.7 * busy * busy + 1 / speed - 1) * Math.exp(0.3 * random.nextGaussian());
         return new Usage(
@@ -372,7 +430,7 @@ final class World {
                 0,
                 busy / 4,
                 waiting,
-                0.05 * random.nextDouble(),
+                stolen + 0.05 * random.nextDouble(),
                 random.nextInt(200) == 0 ? 0.5 : 0);
     }
 
@@ -413,7 +471,7 @@ final class World {
     }
 
     private double speed(String server) {
-        return speeds.getOrDefault(server, 1.0);
+        return speeds.getOrDefault(server, 1.0) * (1 - steal.getOrDefault(server, 0.0));
     }
 
     private <T> List<T> shuffled(List<T> items) {
