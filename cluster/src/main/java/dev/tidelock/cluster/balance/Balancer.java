@@ -106,7 +106,7 @@ public final class Balancer {
             List<Decision> needed = Planner.plan(wary, Tolerance.WIDE, verdict);
             int enough = shifted && !verdict.due().isEmpty() ? 1 : UPHEAVAL;
             boolean few = needed.size() < enough && needed.stream().noneMatch(Decision.Lead.class::isInstance);
-            if (few || !spread.differsFrom(evenedOut)) {
+            if (few || (lateness.isGeneral() && !shifted) || !spread.differsFrom(evenedOut)) {
                 return needed;
             }
             lastUpheaval = now;
@@ -128,7 +128,10 @@ public final class Balancer {
         return verdict.due().contains(machine) ? Math.max(present, trusted) : Math.min(present, trusted);
     }
 
-    /** After a failover, connectors stand still and catch up. That is no shift, and a new leader of the catalog has seen nothing else. */
+    /**
+     * Connectors stand still and catch up in turn after a failover, and while the whole cluster is behind. That is no shift, and a new
+     * leader of the catalog may have seen nothing else.
+     */
     private void noteShift(Spread spread, Set<String> standIns, double now) {
         if (!lastStandIns.containsAll(standIns)) {
             lastFailover = now;
@@ -137,7 +140,7 @@ public final class Balancer {
         if (now - lastFailover <= SETTLING_SECONDS && spread.hasServersOf(lastSpread)) {
             lastSpread = spread;
             evenedOut = spread;
-        } else if (spread.differsFrom(lastSpread)) {
+        } else if (spread.differsFrom(lastSpread) && !(lateness.isGeneral() && spread.hasServersOf(lastSpread))) {
             lastSpread = spread;
             lastShift = now;
         }
@@ -221,7 +224,8 @@ public final class Balancer {
             correct(loadSnapshot, machines, seconds);
         }
         lateness.note(loads.values(), seconds);
-        triage.noteLagging(demands.note(catalog, loads.values(), disturbedUntil.keySet(), lateness.late(), seconds));
+        Set<String> lagging = demands.note(catalog, loads.values(), disturbedUntil.keySet(), lateness.late(), seconds);
+        triage.noteLagging(lateness.isGeneral() ? Set.of() : lagging);
     }
 
     private void correct(LoadSnapshot last, Map<String, List<Usage>> machines, double seconds) {

@@ -82,6 +82,17 @@ class ReliefTest {
         assertThat(world.decisionsSince(began)).isZero();
     }
 
+    @Test
+    void aClusterThatIsBehindEverywhereIsNotShuffled() {
+        World world = settled(9, 300_000);
+        double stopped = world.now;
+        world.noise = 0.3;
+        world.shares.keySet().forEach(connector -> world.behind.put(connector, 10.0));
+        world.run(15);
+
+        assertThat(world.decisionsSince(stopped)).isZero();
+    }
+
     private static World settled(int machines, double rate) {
         World world = new World(1, machines, rate);
         world.run(60);
