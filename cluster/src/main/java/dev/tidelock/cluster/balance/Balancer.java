@@ -199,6 +199,7 @@ public final class Balancer {
         if (decision instanceof Decision.Move move) {
             disturbedUntil.put(move.connector(), Double.POSITIVE_INFINITY);
             String site = seen.catalog().requireServer(move.to()).server().site();
+            triage.noteMove(move.part(), now);
             nearness.moved(move.part(), site, now);
         }
     }

@@ -233,6 +233,9 @@ final class Planner {
                 .flatMap(group -> movable(group).stream())
                 .max(Comparator.comparingDouble(candidate -> candidate.leading))
                 .filter(wanted)
+                // A part that is dearer than it is reckoned makes each machine seem slow.
+                .filter(largest -> verdict.harmful().contains(machine.name)
+                        || !verdict.movedLately().contains(largest.name()))
                 .orElse(null);
         if (piece == null) {
             return false;

@@ -27,17 +27,19 @@ final class Triage {
      * @param due the machines to relieve
      * @param harmful those of them at which a connector has suffered in this overload
      * @param suffering the connectors whose puts stay late
+     * @param movedLately the parts that have moved in the last minutes
      */
-    record Verdict(Set<String> due, Set<String> harmful, Set<String> suffering) {
-        static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of());
+    record Verdict(Set<String> due, Set<String> harmful, Set<String> suffering, Set<PartName> movedLately) {
+        static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of());
 
         Verdict and(Set<String> alsoDue) {
-            return new Verdict(Sets.union(due, alsoDue), harmful, suffering);
+            return new Verdict(Sets.union(due, alsoDue), harmful, suffering, movedLately);
         }
     }
 
     private final Map<String, Double> overloadedSince = new HashMap<>();
     private final Set<String> harmful = new HashSet<>();
+    private final Cooldowns<PartName> moves = new Cooldowns<>(600);
     private Set<String> lagging = Set.of();
     private Set<String> suffering = Set.of();
 
@@ -45,6 +47,10 @@ final class Triage {
     void noteLagging(Set<String> connectors) {
         suffering = Set.copyOf(Sets.intersection(lagging, connectors));
         lagging = connectors;
+    }
+
+    void noteMove(PartName part, double now) {
+        moves.begin(part, now);
     }
 
     /** The machines that hold a copy of a part of a connector that suffers. */
@@ -72,7 +78,7 @@ final class Triage {
         harmful.removeAll(standIns);
         harmful.addAll(Sets.intersection(overloaded, suspects(seen.catalog())));
         due.addAll(harmful);
-        return new Verdict(due, Set.copyOf(harmful), suffering);
+        return new Verdict(due, Set.copyOf(harmful), suffering, moves.resting(now));
     }
 
     /** The machines that lead a shard in place of a server that is out. That one takes it back, or repairs give the shard a new home. */

@@ -41,7 +41,7 @@ class ReliefTest {
     @ValueSource(longs = {1, 2})
     void theHottestPartLeavesASlowedMachineForOneThatIsClearedForIt(long seed) {
         World world = new World(seed, 80, 800_000);
-        world.run(50);
+        world.run(60);
         String hottest = world.hottest("clearance");
         String slowed = world.serverOf(hub(world, hottest)).id();
         world.steal.put(slowed, 0.4);
