@@ -37,6 +37,7 @@ final class Snapshots {
     private final SnapshotStore store;
     private final Executor writer;
     private final SnapshotService service;
+    private final LogTrail trail = new LogTrail();
 
     /** Differs between copies, so that they do not all write a snapshot at the same moment. */
     private final double earliness;
@@ -63,6 +64,7 @@ final class Snapshots {
     void count(Entry delivered) {
         bytesSinceLast += delivered.weight();
         deliveredBytes += delivered.weight();
+        trail.delivered(delivered.index(), deliveredBytes);
         run.setting.nextSnapshotBytes = sizeOffsetBytes + deliveredBytes;
     }
 
@@ -86,6 +88,8 @@ final class Snapshots {
         if (bytesSinceLast >= earliness * (shortOfSpace ? sooner(dueBytes) : dueBytes) && canTake(index)) {
             take(index, shortOfSpace);
         }
+        // A copy that is away for less than the log between two snapshots needs only that log.
+        run.raft.releaseThrough(trail.advanceTo(deliveredBytes - (long) (earliness * dueBytes)));
     }
 
     /** Only a snapshot frees the log, so the log must not take the room in which the next is written. */

@@ -279,9 +279,20 @@ public final class Raft {
 
     /** Deletes the log that the latest snapshot covers, but for what a follower is still being sent. */
     public void shrinkLog() {
-        log.releaseThrough(
-                Math.min(log.snapshot().index(), leading == null ? Long.MAX_VALUE : leading.sentToAllIndex()));
+        log.releaseThrough(lastNeedless());
         writes.issue(new Write.Shrink());
+    }
+
+    /** Lets the log's files be written over as far as that entry, and no further than {@link #shrinkLog} would delete them. */
+    public void releaseThrough(long index) {
+        long released = index <= log.baseIndex() ? index : Math.min(index, lastNeedless());
+        if (released > log.baseIndex()) {
+            log.releaseThrough(released);
+        }
+    }
+
+    private long lastNeedless() {
+        return Math.min(log.snapshot().index(), leading == null ? Long.MAX_VALUE : leading.sentToAllIndex());
     }
 
     /** Tells the followers, if there are any, that this copy is going away. */
