@@ -7,6 +7,7 @@ import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Planner.Tolerance;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Usage;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +43,12 @@ public final class Balancer {
 
     /** The cores that one server can use, however large its machine. */
     private static final double CORES_PER_SERVER = 2;
+
+    /** That of a machine with no time to spare, since its capacity is about half of its cores. */
+    private static final double FULL_STRAIN = 1.8;
+
+    /** Being full takes a machine down to this share at most. One with little work is not full of that. */
+    private static final double LEAST_SHOWN = 0.4;
 
     private static final int REMEMBERED = 64;
 
@@ -70,6 +76,9 @@ public final class Balancer {
     private final Cooldowns<Integer> shunnings = new Cooldowns<>(5);
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Double> disturbedUntil = new HashMap<>();
+    /** By machine, the cores that its work was last reckoned to take. */
+    private final Map<String, Double> reckoned = new HashMap<>();
+
     private final List<Entry> underWay = new ArrayList<>();
     private final Deque<Entry> recent = new ArrayDeque<>();
     private @Nullable LoadSnapshot loadSnapshot;
@@ -79,6 +88,7 @@ public final class Balancer {
 
     private Spread lastSpread = Spread.NONE;
     private Set<String> lastStandIns = Set.of();
+    private boolean allAnswered;
     private double reviewed = Double.NaN;
     private double lastShift = Double.NEGATIVE_INFINITY;
     private double lastFailover = Double.NEGATIVE_INFINITY;
@@ -98,15 +108,16 @@ public final class Balancer {
         Spread spread = Spread.of(seen);
         Set<String> standIns = Triage.standIns(seen);
         noteShift(spread, standIns, now);
-        Set<String> overloaded = Planner.overloaded(withSpeeds(seen, speeds::presentOf));
+        Map<String, Double> present = presentCapacities(seen);
+        Set<String> overloaded = Planner.overloaded(seen.withCapacities(present));
         boolean shifted = now - lastShift <= SETTLING_SECONDS;
-        Triage.Verdict verdict = triage.judge(seen, overloaded, shifted, now);
+        Triage.Verdict verdict = triage.judge(seen, overloaded, speeds.lastinglySlow(), shifted, now);
         if (now - lastUpheaval > SETTLING_SECONDS) {
-            LoadSnapshot wary = withSpeeds(seen, machine -> speedOf(machine, verdict));
+            LoadSnapshot wary = seen.withCapacities(waryCapacities(seen, present, verdict));
             List<Decision> needed = Planner.plan(wary, Tolerance.WIDE, verdict);
             int enough = shifted && !verdict.due().isEmpty() ? 1 : UPHEAVAL;
             boolean few = needed.size() < enough && needed.stream().noneMatch(Decision.Lead.class::isInstance);
-            if (few || (lateness.isGeneral() && !shifted) || !spread.differsFrom(evenedOut)) {
+            if (few || (isTurbulent(now) && !shifted) || !spread.differsFrom(evenedOut)) {
                 return needed;
             }
             lastUpheaval = now;
@@ -118,32 +129,43 @@ public final class Balancer {
                 verdict.and(Sets.difference(seen.capacities().keySet(), standIns)));
     }
 
-    /** A machine is given only what it could have borne all along. One that does no harm keeps what it can bear by either measure. */
-    private double speedOf(String machine, Triage.Verdict verdict) {
-        double present = speeds.presentOf(machine);
-        double trusted = speeds.of(machine);
-        if (verdict.harmful().contains(machine)) {
-            return present;
-        }
-        return verdict.due().contains(machine) ? Math.max(present, trusted) : Math.min(present, trusted);
+    /** What each machine can bear just now. {@code seen} has what it can be {@linkplain Speeds#of trusted} with. */
+    private Map<String, Double> presentCapacities(LoadSnapshot seen) {
+        Map<String, Double> capacities = new HashMap<>(seen.capacities());
+        capacities.replaceAll((machine, trusted) -> {
+            double whole = trusted / speeds.of(machine);
+            double shown = Math.max(reckoned.getOrDefault(machine, 0.0) / FULL_STRAIN, LEAST_SHOWN * whole);
+            return Math.min(whole * speeds.presentOf(machine), speeds.isFull(machine) ? shown : whole);
+        });
+        return capacities;
     }
 
-    /**
-     * Connectors stand still and catch up in turn after a failover, and while the whole cluster is behind. That is no shift, and a new
-     * leader of the catalog may have seen nothing else.
-     */
+    /** A machine is given only what it could have borne all along. One that does no harm keeps what it can bear by either measure. */
+    private static Map<String, Double> waryCapacities(
+            LoadSnapshot seen, Map<String, Double> present, Triage.Verdict verdict) {
+        Map<String, Double> capacities = new HashMap<>(present);
+        seen.capacities().forEach((machine, trusted) -> {
+            if (!verdict.harmful().contains(machine)) {
+                capacities.merge(machine, trusted, verdict.due().contains(machine) ? Math::max : Math::min);
+            }
+        });
+        return capacities;
+    }
+
     private void noteShift(Spread spread, Set<String> standIns, double now) {
-        if (!lastStandIns.containsAll(standIns)) {
+        if (!lastStandIns.containsAll(standIns) && !allAnswered) {
             lastFailover = now;
         }
         lastStandIns = standIns;
-        if (now - lastFailover <= SETTLING_SECONDS && spread.hasServersOf(lastSpread)) {
+        if (spread.differsFrom(lastSpread)) {
+            lastShift = isTurbulent(now) && spread.hasServersOf(lastSpread) ? lastShift : now;
             lastSpread = spread;
-            evenedOut = spread;
-        } else if (spread.differsFrom(lastSpread) && !(lateness.isGeneral() && spread.hasServersOf(lastSpread))) {
-            lastSpread = spread;
-            lastShift = now;
         }
+    }
+
+    /** Connectors stand still and catch up in turn after a failover, and while the whole cluster is behind. That is no shift of the load. */
+    private boolean isTurbulent(double now) {
+        return now - lastFailover <= SETTLING_SECONDS || lateness.isGeneral();
     }
 
     public synchronized void ended(Decision decision, boolean done, double now) {
@@ -207,6 +229,7 @@ public final class Balancer {
     private void note(Catalog catalog, Map<String, ServerLoad> loads, double now) {
         double seconds = Double.isNaN(reviewed) ? 0 : now - reviewed;
         reviewed = now;
+        allAnswered = loads.keySet().containsAll(Meter.holders(catalog));
         heard.values().removeIf(last -> now - last.at() > SILENT_SECONDS);
         disturbedUntil.values().removeIf(until -> until < now);
         Map<String, List<Usage>> machines = new HashMap<>();
@@ -230,7 +253,7 @@ public final class Balancer {
     }
 
     private void correct(LoadSnapshot last, Map<String, List<Usage>> machines, double seconds) {
-        Map<String, Double> reckoned = new HashMap<>();
+        reckoned.clear();
         new MachineLoads(last).machines().forEach(machine -> reckoned.put(machine.name, machine.cores));
         corrections.note(
                 reckoned,
@@ -240,13 +263,6 @@ public final class Balancer {
                                 .mapToDouble(usage -> usage.cpu() - usage.compiling())
                                 .sum()),
                 seconds);
-    }
-
-    /** {@code seen} has the {@linkplain Speeds#of trusted} speeds. */
-    private LoadSnapshot withSpeeds(LoadSnapshot seen, ToDoubleFunction<String> speed) {
-        Map<String, Double> capacities = new HashMap<>(seen.capacities());
-        capacities.replaceAll((machine, cores) -> cores / speeds.of(machine) * speed.applyAsDouble(machine));
-        return seen.withCapacities(capacities);
     }
 
     private LoadSnapshot draw(Catalog catalog, double now) {

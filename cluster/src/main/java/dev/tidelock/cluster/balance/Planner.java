@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,6 +53,9 @@ final class Planner {
     private static final double LARGE_MARGIN = 0.7;
 
     private static final double SUFFERING_MARGIN = 0.8;
+
+    /** It leaves a follower that can bear no more than this share of what others can. */
+    private static final double SLOW_FOLLOWER = 0.6;
 
     private static final double COMFORT_BAND = 1.5;
 
@@ -209,7 +213,9 @@ final class Planner {
         if (best != null) {
             move(best.piece(), best.to(), reason);
         }
-        return best != null || moveLargest(machine, piece -> isMainLoad(piece, machine), reason);
+        return best != null
+                || moveLargest(machine, piece -> isMainLoad(piece, machine), reason)
+                || leaveFollower(machine, reason);
     }
 
     /** In haste it must be more than the machine's whole share, since a swap pauses several parts. */
@@ -241,7 +247,40 @@ final class Planner {
             return false;
         }
         double margin = verdict.suffering().contains(piece.deployment.name()) ? SUFFERING_MARGIN : LARGE_MARGIN;
-        double alone = machineLoads.without(evictable(piece.group, piece), machine::strain);
+        double alone = strainAlone(piece);
+        return swap(
+                piece,
+                (to, there) -> Math.min(there / alone, machine.capacity / to.head.capacity) <= margin
+                        && (alone - there) * machine.capacity > copying(piece, to),
+                reason);
+    }
+
+    /** A large part's other follower must save and feed for two, so one that stays slow does harm after all. */
+    private boolean leaveFollower(Machine machine, String reason) {
+        return verdict.lasting().contains(machine.name)
+                && machine.groups.stream()
+                        .filter(group -> !group.head.equals(machine))
+                        .flatMap(group -> movable(group).stream())
+                        .filter(piece ->
+                                needsAMachine(piece) && verdict.suffering().contains(piece.deployment.name()))
+                        .findFirst()
+                        .filter(piece -> swap(
+                                piece,
+                                (to, there) -> there <= Tolerance.WIDE.band() * strainAlone(piece)
+                                        && to.followers.stream()
+                                                .allMatch(other -> machine.capacity <= SLOW_FOLLOWER * other.capacity)
+                                        && copying(piece, to) < piece.following,
+                                reason))
+                        .isPresent();
+    }
+
+    /** That of its machine, once the smaller parts have left. */
+    private double strainAlone(Piece piece) {
+        return machineLoads.without(evictable(piece.group, piece), piece.group.head::strain);
+    }
+
+    /** Moves a piece to the best of the shards that are {@code better} with the strain that it would cause there, and clears that. */
+    private boolean swap(Piece piece, BiPredicate<Group, Double> better, String reason) {
         Group best = null;
         double least = Double.MAX_VALUE;
         for (Group to : machineLoads.groups()) {
@@ -249,9 +288,7 @@ final class Planner {
                 continue;
             }
             List<Piece> evicted = evictable(to, piece);
-            double there = machineLoads.without(evicted, () -> withMove(piece, to, to.head::strain));
-            double gain = (alone - there) * machine.capacity;
-            if (Math.min(there / alone, machine.capacity / to.head.capacity) <= margin && gain > copying(piece, to)) {
+            if (better.test(to, machineLoads.without(evicted, () -> withMove(piece, to, to.head::strain)))) {
                 double work =
                         evicted.stream().mapToDouble(other -> other.leading).sum();
                 double stress = machineLoads.without(evicted, () -> withMove(piece, to, machineLoads::stress))

@@ -1,10 +1,13 @@
 package dev.tidelock.cluster.balance;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import dev.tidelock.cluster.load.Usage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** Tells which machines get less processor time than the others, from what their servers are denied. */
 final class Speeds {
@@ -37,15 +40,26 @@ final class Speeds {
 
     private static final double STEAL_SECONDS = 15;
 
-    private static final double PRESENT_STEAL_SECONDS = 2;
+    private static final double PRESENT_SECONDS = 2;
+
+    /** A machine is full from the first of these shares of its time, provided that the usual one is under the second. */
+    private static final double FULL = 0.92;
+
+    private static final double ROOMY = 0.8;
 
     /** A third of what a machine can do goes to packets and wake-ups whatever its load, so steal comes out of the rest. */
     private static final double STEAL_WEIGHT = 1.5;
 
     private final Map<String, Double> presentSteal = new HashMap<>();
+    /** Most of the spells in which a host slows a machine are over by then. */
+    static final double SPELL_SECONDS = 20;
+
+    private final Map<String, Double> slowSeconds = new HashMap<>();
+    private final Map<String, Double> occupancy = new HashMap<>();
     private final Map<String, Double> steal = new HashMap<>();
     private final Map<String, Double> smoothed = new HashMap<>();
     private final Map<String, Double> speeds = new HashMap<>();
+    private double usualOccupancy;
 
     /** Takes in the usage of each machine's servers, {@code seconds} after the last. */
     void note(Map<String, List<Usage>> machines, double seconds) {
@@ -62,8 +76,14 @@ final class Speeds {
         machines.forEach((machine, servers) -> {
             double beyond = servers.getFirst().stolen() - usualSteal;
             smooth(steal, machine, beyond, seconds / STEAL_SECONDS);
-            smooth(presentSteal, machine, beyond, seconds / PRESENT_STEAL_SECONDS);
+            smooth(presentSteal, machine, beyond, seconds / PRESENT_SECONDS);
+            occupancy.merge(
+                    machine,
+                    Objects.requireNonNullElse(servers.getFirst().occupied(), 0.0),
+                    (before, now) -> before - Math.expm1(-seconds / PRESENT_SECONDS) * (now - before));
         });
+        usualOccupancy = Quantiles.median()
+                .compute(Maps.filterKeys(occupancy, machines::containsKey).values());
         // Limited, so that one long pause cannot make a machine slow.
         double weight = Math.min(seconds / SMOOTHING_SECONDS, 1 - NOTABLY_SLOW);
         granted.forEach((machine, share) -> {
@@ -73,6 +93,8 @@ final class Speeds {
             double speed = speeds.getOrDefault(machine, 1.0);
             double forgiven = Math.min(1, speed + seconds / FORGIVING_SECONDS);
             speeds.put(machine, now < NOTABLY_SLOW ? Math.min(now, forgiven) : now > WELL ? forgiven : speed);
+            slowSeconds.put(
+                    machine, presentOf(machine) < NOTABLY_SLOW ? slowSeconds.getOrDefault(machine, 0.0) + seconds : 0);
         });
     }
 
@@ -86,6 +108,16 @@ final class Speeds {
         boolean well = smoothed.getOrDefault(machine, 1.0) > WELL || speeds.getOrDefault(machine, 1.0) == 1;
         return speed(
                 well ? 1 : smoothed.getOrDefault(machine, 1.0), STEAL_WEIGHT * presentSteal.getOrDefault(machine, 0.0));
+    }
+
+    Set<String> lastinglySlow() {
+        return Set.copyOf(Maps.filterValues(slowSeconds, seconds -> seconds >= SPELL_SECONDS)
+                .keySet());
+    }
+
+    /** Whether it has no time to spare while others have, whatever takes it: its host, its compiler or another program. */
+    boolean isFull(String machine) {
+        return occupancy.getOrDefault(machine, 0.0) > FULL && usualOccupancy < ROOMY;
     }
 
     private static double speed(double granted, double stolen) {

@@ -20,20 +20,23 @@ final class Triage {
     /** After the load or the servers have changed, an overload will last. This only waits out the noise. */
     private static final double AFTER_A_SHIFT_SECONDS = 2;
 
-    /** Most of the spells in which a host slows a machine are over by then. */
-    private static final double HARMLESS_SECONDS = 20;
-
     /**
      * @param due the machines to relieve
      * @param harmful those of them at which a connector has suffered in this overload
+     * @param lasting the machines that have been slow for longer than most spells last
      * @param suffering the connectors whose puts stay late
      * @param movedLately the parts that have moved in the last minutes
      */
-    record Verdict(Set<String> due, Set<String> harmful, Set<String> suffering, Set<PartName> movedLately) {
-        static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of());
+    record Verdict(
+            Set<String> due,
+            Set<String> harmful,
+            Set<String> lasting,
+            Set<String> suffering,
+            Set<PartName> movedLately) {
+        static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
 
         Verdict and(Set<String> alsoDue) {
-            return new Verdict(Sets.union(due, alsoDue), harmful, suffering, movedLately);
+            return new Verdict(Sets.union(due, alsoDue), harmful, lasting, suffering, movedLately);
         }
     }
 
@@ -65,12 +68,10 @@ final class Triage {
                         .flatMap(shard -> shard.intended().stream()));
     }
 
-    Verdict judge(LoadSnapshot seen, Set<String> overloaded, boolean shifted, double now) {
+    Verdict judge(LoadSnapshot seen, Set<String> overloaded, Set<String> lasting, boolean shifted, double now) {
         overloadedSince.keySet().retainAll(overloaded);
         overloaded.forEach(machine -> overloadedSince.putIfAbsent(machine, now));
-        Set<String> due = new HashSet<>(overloadedSince.keySet());
-        due.removeIf(machine -> now - overloadedSince.getOrDefault(machine, now)
-                < (shifted ? AFTER_A_SHIFT_SECONDS : HARMLESS_SECONDS));
+        Set<String> due = new HashSet<>(overloadedFor(shifted ? AFTER_A_SHIFT_SECONDS : Speeds.SPELL_SECONDS, now));
         Set<String> standIns = standIns(seen);
         due.removeAll(standIns);
         // Relief that has begun goes on. A stand-in's share is twice the usual, so it sheds no more than it must.
@@ -78,7 +79,14 @@ final class Triage {
         harmful.removeAll(standIns);
         harmful.addAll(Sets.intersection(overloaded, suspects(seen.catalog())));
         due.addAll(harmful);
-        return new Verdict(due, Set.copyOf(harmful), suffering, moves.resting(now));
+        return new Verdict(due, Set.copyOf(harmful), lasting, suffering, moves.resting(now));
+    }
+
+    private Set<String> overloadedFor(double seconds, double now) {
+        return overloadedSince.entrySet().stream()
+                .filter(since -> now - since.getValue() >= seconds)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** The machines that lead a shard in place of a server that is out. That one takes it back, or repairs give the shard a new home. */

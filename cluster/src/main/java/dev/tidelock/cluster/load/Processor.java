@@ -32,6 +32,9 @@ final class Processor {
 
     private static final int STEAL_COLUMN = 8;
 
+    /** With and without a disk at work. */
+    private static final List<Integer> IDLE_COLUMNS = List.of(4, 5);
+
     /** A nearly idle machine's steal says little, so it is taken as a share of this many ticks a second more. */
     private static final double IDLE_TICKS = 10;
 
@@ -47,18 +50,21 @@ final class Processor {
             long waitingNanos,
             long busyTicks,
             long stealTicks,
+            long idleTicks,
             long stallNanos) {
         Usage since(Totals before, double seconds) {
             double nanos = seconds * 1e9;
             double steal = stealTicks - before.stealTicks;
+            double asked = steal + busyTicks - before.busyTicks;
             return new Usage(
                     Environment.current().machineCores(),
                     (cpuNanos - before.cpuNanos) / nanos,
                     (compilingNanos - before.compilingNanos) / nanos,
                     (engineNanos - before.engineNanos) / nanos,
                     (waitingNanos - before.waitingNanos) / nanos,
-                    steal / (steal + busyTicks - before.busyTicks + IDLE_TICKS * seconds),
-                    Math.min(1, (stallNanos - before.stallNanos) / nanos));
+                    steal / (asked + IDLE_TICKS * seconds),
+                    Math.min(1, (stallNanos - before.stallNanos) / nanos),
+                    asked / Math.max(1, asked + idleTicks - before.idleTicks));
         }
     }
 
@@ -84,6 +90,7 @@ final class Processor {
                 waitingNanos,
                 BUSY_COLUMNS.stream().mapToLong(column -> number(ticks, column)).sum(),
                 number(ticks, STEAL_COLUMN),
+                IDLE_COLUMNS.stream().mapToLong(column -> number(ticks, column)).sum(),
                 stallNanos.get());
     }
 

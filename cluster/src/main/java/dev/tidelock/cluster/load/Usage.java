@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.load;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How a server's process has fared lately. Times are in cores, or seconds a second. What the system does not tell is 0.
  *
@@ -10,6 +12,7 @@ package dev.tidelock.cluster.load;
  * @param waiting the time that its threads were ready, and waited for a core
  * @param stolen the time that a hypervisor kept from the machine, as a share of what the machine asked for
  * @param stalled the share of the time in which the whole process stood still, other than to collect garbage
+ * @param occupied the share of the machine's time that was in use or stolen; null from release 0.6.0
  */
 public record Usage(
         int machineCores,
@@ -18,4 +21,5 @@ public record Usage(
         double engines,
         double waiting,
         double stolen,
-        double stalled) {}
+        double stalled,
+        @Nullable Double occupied) {}

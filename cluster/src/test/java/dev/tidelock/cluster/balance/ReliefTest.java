@@ -65,6 +65,32 @@ class ReliefTest {
     }
 
     @Test
+    void butALargeOneLeavesAFollowerThatKeepsItLate() {
+        World world = settled(80, 800_000);
+        int shard = world.layout(world.hottest()).parts().getFirst().shard();
+        String follower = world.shard(shard).copies().getLast();
+        world.steal.put(follower, 0.5);
+        world.hobbling.add(follower);
+        world.run(15);
+        assertThat(world.layout(world.hottest()).shards()).containsExactly(shard);
+
+        world.run(15);
+        assertThat(world.layout(world.hottest()).shards()).doesNotContain(shard);
+    }
+
+    @Test
+    void aMachineWithNoTimeToSpareIsRelievedWhateverTakesIt() {
+        World world = settled(80, 800_000);
+        String dispatch = world.hottest("dispatch");
+        String full = world.serverOf(world.layout(dispatch).parts().getFirst()).id();
+        world.unexplained.put(full, 0.5);
+        world.run(10);
+
+        assertThat(world.serverOf(world.layout(dispatch).parts().getFirst()).id())
+                .isNotEqualTo(full);
+    }
+
+    @Test
     void slowSpellsThatDelayNobodyCauseNoMoves() {
         World world = settled(80, 300_000);
         double began = world.now;

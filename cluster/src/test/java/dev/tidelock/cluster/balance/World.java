@@ -77,11 +77,15 @@ final class World {
     /** The share of its time that a machine's host takes. Unlike a speed, its servers can read that. */
     final Map<String, Double> steal = new HashMap<>();
 
+    /** The share of a machine's time that is lost in a way that its servers do not count, as to their compiler. */
+    final Map<String, Double> unexplained = new HashMap<>();
+
     /** By connector, how many seconds' worth of puts its writers hold. */
     final Map<String, Double> behind = new HashMap<>();
 
     final Map<String, String> clientSites = new HashMap<>();
     final Map<String, Long> backlogs = new HashMap<>();
+    final Set<String> hobbling = new HashSet<>();
     final Set<String> silent = new HashSet<>();
     final Set<String> demoted = new HashSet<>();
     final List<Made> made = new ArrayList<>();
@@ -375,8 +379,7 @@ final class World {
         Map<String, Double> cores = cores();
         catalog.deployments().stream().forEach(deployment -> {
             double fullness = deployment.layout().parts().stream()
-                    .map(part -> serverOf(part).id())
-                    .mapToDouble(server -> Math.cbrt(cores.getOrDefault(server, 0.0) / FULL_CORES) / speed(server))
+                    .mapToDouble(part -> fullness(part, cores))
                     .max()
                     .orElseThrow();
             double wanted = 1 + behind.getOrDefault(deployment.name(), 0.0);
@@ -410,7 +413,8 @@ final class World {
                                 usage(
                                         server.getValue(),
                                         speed(server.getKey()),
-                                        steal.getOrDefault(server.getKey(), 0.0)),
+                                        steal.getOrDefault(server.getKey(), 0.0),
+                                        fullness(server.getKey(), cores)),
                                 led.getOrDefault(server.getKey(), Set.of()),
                                 parts.getOrDefault(server.getKey(), List.of()).stream()
                                         .filter(part -> !Traffic.NONE.equals(part.traffic()))
@@ -420,8 +424,14 @@ final class World {
         return loads;
     }
 
+    private double fullness(String server, Map<String, Double> cores) {
+        return Math.cbrt(cores.getOrDefault(server, 0.0) / FULL_CORES)
+                / speed(server)
+                / (1 - unexplained.getOrDefault(server, 0.0));
+    }
+
     /** Threads wait for their own machine's work, and for whatever else has taken its time. */
-    private Usage usage(double cores, double speed, double stolen) {
+    private Usage usage(double cores, double speed, double stolen, double fullness) {
         double busy = Math.min(cores, speed);
         double waiting = busy * (0.1 + 0.7 * busy * busy + 1 / speed - 1) * Math.exp(0.3 * random.nextGaussian());
         return new Usage(
@@ -431,7 +441,8 @@ final class World {
                 busy / 4,
                 waiting,
                 stolen + 0.05 * random.nextDouble(),
-                random.nextInt(200) == 0 ? 0.5 : 0);
+                random.nextInt(200) == 0 ? 0.5 : 0,
+                Math.min(1, fullness));
     }
 
     private Traffic traffic(Deployment deployment, PartPlace part, double swing) {
@@ -447,6 +458,12 @@ final class World {
                 operations * ITEM_BYTES,
                 all * role.takes() * ITEM_BYTES > role.clients() * 3e6 ? all * role.takes() * ITEM_BYTES : 0,
                 swing * carried(deployment, part) * ITEM_BYTES);
+    }
+
+    /** That of its leader, which does half as much again beside a follower that is no help. */
+    private double fullness(PartPlace part, Map<String, Double> cores) {
+        boolean hobbled = shard(part.shard()).copies().stream().anyMatch(hobbling::contains);
+        return fullness(serverOf(part).id(), cores) * (hobbled ? 1.5 : 1);
     }
 
     private double leading(Deployment deployment, PartPlace part) {
