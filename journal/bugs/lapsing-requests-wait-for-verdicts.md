@@ -12,7 +12,9 @@ The guess from reading was the second of these. `LapsingRequestsTest` then showe
 | One waiting order gave a step to every lapsed offer, and the pile then gave one to every later order. | A batch of lapsed requests takes a `Census` of how far all lanes reach. It is refused once it has no step among those. |
 | A share could reach the home before the verdict or decision that it relied on, and its round failed. | A verdict waits until the decision is saved, and a later share until the verdict is sent. This is also the cure for [doomed rounds](doomed-rounds-starve-far-writer.md). |
 | Patience let an offer claim its neighbour, though that had dozens to spare. A backlog of orders got one step in a round. | A claim stops only a step whose backlog could use the end up. |
-| A row was a tree, whose bound grows with the square of its depth. With the four fixes above, orders still waited 0.5 to 2 s. | A row becomes a mesh on the same terms as a ring. |
+| A row was a tree, whose bound grows with the square of its depth. With the four fixes above, orders still waited 0.5 to 2 s. | A row becomes a mesh on the same terms as a ring, unless every step needs its root. |
+
+`tows` places only its tugs, so its orders share one shard and it is a star. The test's row, with each order beside a tug, was a wrong guess at that shape. A first rule made a mesh of the star of nine too, and its p99 was 400 to 640 ms.
 
 The longest wait in `Lockstep`, in ms, at three sites with 7 ms for a commit:
 

@@ -35,19 +35,18 @@ public final class Meshes {
     private Meshes() {}
 
     /**
-     * Makes meshes of the regions whose fragments compete for each end only a few at a time, if most have no part in any one rivalry, or
-     * if a tree could leave steps waiting for a site that they do not need.
+     * Makes meshes of the regions whose fragments compete for each end only a few at a time, unless their root is the hub of a tree. So it
+     * does if a tree could have a fragment decide steps in which it has no part, and a cut can part that from one at a single site.
      */
     public static Plan whereTheyPay(Plan plan, List<ShardSlot> slots) {
         Set<Integer> atOneSite =
                 slots.stream().filter(ShardSlot::siteDurable).map(ShardSlot::id).collect(Collectors.toSet());
         return of(
                 plan,
-                region -> Rivalry.in(region).isLocal()
-                        || (region.stream()
-                                        .anyMatch(fragment -> atOneSite.contains(fragment.shard())
-                                                && mayDecideForOthers(fragment, region))
-                                && Rivalry.in(region).isSlight()));
+                region -> (Rivalry.in(region).isLocal() && (hasCycle(region) || !hasHub(region)))
+                        || (region.stream().anyMatch(fragment -> atOneSite.contains(fragment.shard()))
+                                && Rivalry.in(region).isSlight()
+                                && region.stream().anyMatch(fragment -> mayDecideForOthers(fragment, region))));
     }
 
     /** Makes a mesh of every cut region that can be one. */
@@ -76,6 +75,16 @@ public final class Meshes {
     static boolean hasOnlyLocalRules(Fragment fragment) {
         return fragment.atoms().stream()
                 .noneMatch(atom -> Need.of(atom.primitive()).contains(Need.ROOT));
+    }
+
+    /** The fragments are connected, so a tree would have one pair of neighbours fewer than fragments. */
+    private static boolean hasCycle(List<Fragment> region) {
+        return region.stream().mapToLong(Meshes::neighbours).sum() / 2 >= region.size();
+    }
+
+    /** Whether every step needs the root, which then decides them all with no loans. */
+    private static boolean hasHub(List<Fragment> region) {
+        return region.stream().anyMatch(fragment -> fragment.rank() == 0 && !mayDecideForOthers(fragment, region));
     }
 
     private static long neighbours(Fragment fragment) {

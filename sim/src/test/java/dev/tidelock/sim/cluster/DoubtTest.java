@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step in doubt holds what it uses, and nothing else. */
 class DoubtTest {
+    private static final int NO_SHARD = 9;
+
     /** The steps from {@code far} are decided at its shard. */
     private static final String THREE_SOURCES = """
             (far, near, other, out) {
@@ -88,7 +90,7 @@ class DoubtTest {
 
     @Test
     void aShardThatHasHadItsOwnStepHandsTheOthersBack() {
-        assertThat(List.of(1000, 2000)).allMatch(millis -> goesOnIfCut(new RivalledStream(false), millis));
+        assertThat(List.of(1000, 2000)).allMatch(millis -> goesOnIfCut(new RivalledStream(NO_SHARD), millis));
     }
 
     /** The third round follows the second, which a cancel spoils, so the readers' shard must hold only the first. */
@@ -120,19 +122,22 @@ class DoubtTest {
     @Test
     void aShardThatKeepsHavingStepsDecidesNoOthers() {
         assertThatThrownBy(() -> assertThat(List.of(0, 20, 40, 60, 80, 100))
-                        .allMatch(millis -> goesOnIfCut(new RivalledStream(false), millis)))
+                        .allMatch(millis -> goesOnIfCut(new RivalledStream(NO_SHARD), millis)))
                 .isInstanceOf(AssertionError.class);
     }
 
-    @Test
-    void norDoesOneWhoseCopiesAreAllAtOneSite() {
-        assertThat(List.of(0, 20, 40, 60, 80, 100)).allMatch(millis -> goesOnIfCut(new RivalledStream(true), millis));
+    /** Or it is the stream's writer or reader that lies at one site, and is cut off from the rival. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void norDoesOneWhoseCopiesAreAllAtOneSite(int shardAtOneSite) {
+        assertThat(List.of(0, 20, 40, 60, 80, 100))
+                .allMatch(millis -> goesOnIfCut(new RivalledStream(shardAtOneSite), millis));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 100, 200, 1000, 2000})
     void aStreamGoesOnIfAShardIsCutAfterOneStepOfItsOwn(int laterMillis) {
-        RivalledStream stream = new RivalledStream(false);
+        RivalledStream stream = new RivalledStream(NO_SHARD);
         Lockstep cluster = stream.cluster;
         stream.rival.take();
         for (int waited = 0; stream.rival.taken.isEmpty(); waited++) {
@@ -168,12 +173,13 @@ class DoubtTest {
         final Service reader;
         final Service rival;
 
-        RivalledStream(boolean rivalIsAtOneSite) {
+        RivalledStream(int shardAtOneSite) {
             Plan plan = Scenario.placed(
                             Scenario.compile("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }"),
                             Lockstep.parse("ta=0 pb=1 pc=2 tc=2"))
                     .plan();
-            cluster = new Lockstep(Meshes.whereTheyPay(plan, List.of(new ShardSlot(0, "a", "m", rivalIsAtOneSite, 0))));
+            cluster =
+                    new Lockstep(Meshes.whereTheyPay(plan, List.of(new ShardSlot(shardAtOneSite, "a", "m", true, 0))));
             writer = cluster.open("pb");
             reader = cluster.open("tc");
             rival = cluster.open("ta");

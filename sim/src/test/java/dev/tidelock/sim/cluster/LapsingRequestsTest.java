@@ -21,11 +21,21 @@ class LapsingRequestsTest {
 
     private final SplittableRandom random = new SplittableRandom(1);
 
-    /** Tugs lie in a row or a ring, one on each shard. A step needs an order and the two tugs beside it. With four tugs, the region is a tree. */
+    /** Tugs lie in a row or a ring, one on each shard. A step needs an order and the two tugs beside it. If all orders share a shard, or with four tugs, the region is a tree. */
     @ParameterizedTest
-    @CsvSource({"7, 6, 1, 1", "7, 6, 10, 1", "7, 6, 2, 4", "12, 11, 2, 1", "7, 7, 2, 1", "4, 3, 2, 1", "4, 4, 2, 1"})
-    void offersThatNoOrderNeeds(int size, int lines, int load, int clients) {
-        Lockstep cluster = atThreeSites(tows(size, lines));
+    @CsvSource({
+        "7, 6, 1, 1, 0",
+        "7, 6, 10, 1, 0",
+        "9, 8, 2, 4, 0",
+        "7, 6, 1, 1, #",
+        "7, 6, 2, 4, #",
+        "12, 11, 2, 1, #",
+        "7, 7, 2, 1, #",
+        "4, 3, 2, 1, #",
+        "4, 4, 2, 1, #"
+    })
+    void offersThatNoOrderNeeds(int size, int lines, int load, int clients, String shardOfOrder) {
+        Lockstep cluster = atThreeSites(tows(size, lines, shardOfOrder));
         List<Service> tugs = open(cluster, "tug", size, clients);
         List<Service> orders = open(cluster, "order", lines, clients);
         List<Service> readers = open(cluster, "towed", lines, 1);
@@ -104,7 +114,7 @@ class LapsingRequestsTest {
                 .toList();
     }
 
-    private static Lockstep tows(int size, int lines) {
+    private static Lockstep tows(int size, int lines, String shardOfOrder) {
         StringBuilder body = new StringBuilder();
         for (int line = 0; line < lines; line++) {
             body.append("sync(order%1$d, towed%1$d) syncdrain(order%1$d, down%1$d) syncdrain(order%1$d, up%2$d) "
@@ -118,7 +128,8 @@ class LapsingRequestsTest {
         }
         return new Lockstep(
                 "(%s, %s) { %s }".formatted(each(size, "tug#", ", "), each(lines, "order#, towed#", ", "), body),
-                each(size, "tug#=#", " ") + " " + each(lines, "down#=# order#=# towed#=#", " "));
+                each(size, "tug#=#", " ") + " "
+                        + each(lines, "down#=# order#=%1$s towed#=%1$s".formatted(shardOfOrder), " "));
     }
 
     private static Lockstep atThreeSites(Lockstep cluster) {

@@ -10,8 +10,10 @@ import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import dev.tidelock.sim.cluster.Harbour.Figures;
 import dev.tidelock.sim.cluster.Harbour.Shape;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -196,6 +198,22 @@ class MeshTest {
     @Test
     void aLineOfRivalsIsAMeshToo() {
         assertThat(fragments(line(6).plan())).allMatch(fragment -> fragment.neighbourhood() != null);
+    }
+
+    @Test
+    void butNotIfAllItsStepsMeetAtOneFragment() {
+        String ports = IntStream.range(0, 9).mapToObj(cell -> "in" + cell).collect(Collectors.joining(", "));
+        StringBuilder body = new StringBuilder();
+        Map<String, Integer> shards = new HashMap<>();
+        for (int cell = 0; cell < 9; cell++) {
+            body.append("xrouter(in%1$d, up%1$d, down%1$d) ".formatted(cell));
+            body.append("syncdrain(down%d, up%d) ".formatted(cell, (cell + 1) % 9));
+            shards.putAll(Map.of("in" + cell, cell + 1, "up" + cell, 0, "down" + cell, 0));
+        }
+        Plan star = Scenario.placed(Scenario.compile("(%s) { %s }".formatted(ports, body)), shards)
+                .plan();
+
+        assertThat(fragments(star)).allMatch(fragment -> fragment.neighbourhood() == null);
     }
 
     private static Shape line(int cells) {
