@@ -157,9 +157,13 @@ final class Cancelling implements Kind {
         if (plain[end] < 0) {
             return isCancel(end) && kind.holdsOffCancels();
         }
+        return kind.isStale(plain[end]) || (goesBeforeCancels(end) && (order.isPending() || inlet.undecided() > 0));
+    }
+
+    @Override
+    public boolean goesBeforeCancels(int end) {
         boolean offers = end == table.store.inputs() && !(definition instanceof Primitive.Join);
-        return kind.isStale(plain[end])
-                || ((offers || kind.takesResults(plain[end])) && (order.isPending() || inlet.undecided() > 0));
+        return plain[end] >= 0 && (offers || kind.takesResults(plain[end]));
     }
 
     @Override

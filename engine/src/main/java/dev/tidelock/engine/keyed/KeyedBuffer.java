@@ -71,6 +71,9 @@ public final class KeyedBuffer extends Region {
     private final Kind kind;
     private final RightOfWay rightOfWay;
 
+    /** Of a cancel, over the steps that would count as earlier though they are decided later. A history lists steps as they are decided. */
+    private final RightOfWay rightOfCancels;
+
     private @Nullable Bequest bequest;
     private boolean settled;
     private boolean absorbed;
@@ -115,6 +118,15 @@ public final class KeyedBuffer extends Region {
                         .filter(kind::takesResults)
                         .mapToObj(input -> queues.get(input).outer)
                         .toList(),
+                input -> input.uses + input.reserved > 0,
+                runNext);
+        rightOfCancels = new RightOfWay(
+                IntStream.range(0, queues.size() - 1)
+                        .filter(kind::goesBeforeCancels)
+                        .mapToObj(end -> queues.get(end).outer)
+                        .toList(),
+                // A round that another shard decides may be in doubt for long.
+                end -> end.unreserved > 0 || (end.uses + end.reserved > 0 && part.self.equals(end.owner)),
                 runNext);
         couple(queues.subList(0, queues.size() - 1).stream()
                 .map(queue -> queue.outer)
@@ -498,17 +510,26 @@ public final class KeyedBuffer extends Region {
 
         @Override
         public boolean isStale() {
-            return kind.isStale(end);
+            return kind.isStale(end) || awaitsEarlierSteps();
+        }
+
+        private boolean awaitsEarlierSteps() {
+            return end == table.inputs
+                    && store.definition.cancels()
+                    && table.part.witness.records()
+                    && rightOfCancels.hasRounds();
         }
 
         @Override
         public boolean givesWay() {
-            return rightOfWay.stops(queues.get(end).outer);
+            return rightOfWay.stops(queues.get(end).outer) || rightOfCancels.stops(queues.get(end).outer);
         }
 
         @Override
         public void needRefused() {
-            if (isStale()) {
+            if (awaitsEarlierSteps()) {
+                rightOfCancels.claim(queues.get(end).outer);
+            } else if (isStale()) {
                 rightOfWay.claim(queues.get(end).outer);
             }
         }
@@ -516,6 +537,7 @@ public final class KeyedBuffer extends Region {
         @Override
         public void needMet() {
             rightOfWay.giveUp(queues.get(end).outer);
+            rightOfCancels.giveUp(queues.get(end).outer);
         }
 
         @Override
@@ -543,7 +565,7 @@ public final class KeyedBuffer extends Region {
         public void holdsChanged() {
             BufferEnd outer = queues.get(end).outer;
             // Work may have waited for a reason to let go, or for a round that came to nothing.
-            if (!outer.isHeld() && (!settled || kind.awaitsRounds())) {
+            if (!outer.isHeld() && (!settled || kind.awaitsRounds() || rightOfCancels.isClaimed())) {
                 absorb.schedule();
                 stir();
             }

@@ -141,6 +141,11 @@ interface Kind {
         return false;
     }
 
+    /** Whether a step at that end which is under way counts as earlier than a cancel. */
+    default boolean goesBeforeCancels(int end) {
+        return false;
+    }
+
     /** How long something has waited inside for a reader, if that is longer than its outlets show. What waits by design has no age. */
     default long hiddenAgeMillis() {
         return 0;

@@ -14,6 +14,7 @@ import dev.tidelock.model.LogItems;
 import dev.tidelock.model.Recording;
 import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -99,6 +100,38 @@ class HistoryTimesTest {
         disk.run(10);
 
         assertThat(reader.taken.stream().map(LogItems::epochMillis)).hasSize(2).isSorted();
+    }
+
+    /** Renewals come across a cut in rounds that overlap. Those that count as earlier than the cancel complete, and the others are refused. */
+    @Test
+    void aCancelFollowsTheFarResultsThatCountAsEarlier() {
+        start(
+                "(in, work, result, out, failed, cancel, gone) { sync(result, r)"
+                        + " cancellablejobs<\"value\", \"1d\", 2, 9>(in, work, r, out, failed, cancel, gone) }",
+                "result=1 r=0 in=0 work=0 cancel=0",
+                DAY_MILLIS);
+        cluster.spread(40);
+        Service worker = cluster.open("work");
+        Service results = cluster.open("result");
+        Service canceller = cluster.open("cancel");
+        worker.take();
+        put(1);
+        Value renewal = Value.json("{\"ticket\":%s,\"extend\":true}"
+                .formatted(Values.tree(worker.taken.getFirst()).path("ticket")));
+        for (int millis = 0; millis < 400; millis += 10) {
+            results.put(renewal);
+            if (millis == 200) {
+                canceller.put(Service.item(1));
+            }
+            disk.run(10);
+        }
+
+        assertThat(canceller.completions()).isOne();
+        assertThat(results.refusals()).isPositive();
+        assertThat(steps(Period.ANY).stream()
+                        .map(step -> step.operations().getFirst().end()))
+                .contains("result")
+                .endsWith("cancel");
     }
 
     @Test
