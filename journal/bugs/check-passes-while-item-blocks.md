@@ -7,5 +7,5 @@ The report lived only in the leader's memory. A new leader's search meets other 
 From level 4 on such a report is logged (`SavedBlockages`), with each item's place and fingerprint. A change hands it on with the items, and it ends if the expression has gone.
 It costs one effect for each blocked item, however many puts are refused. `SetAsideTest` and `check_passes_while_item_blocks` show it.
 
-One case remains. In a cut region the report lies with the shard that made the step. If the item is on another, a change still ends it, until the next put is refused (`--cut --fault change`).
-A change moves state only with the items, so the report would first have to be sent to their shard. That has not been tried.
+In a cut region the report lay only with the shard that made the step, and a change moves state only with the items. So one on another shard still lost its report (`--cut --fault change`).
+Its home now gets a copy, ahead of the share that refuses the put. A cell's offer says that it has one, so that whoever next serves a put beside it can end the report. That costs one small message for each such refusal.

@@ -112,6 +112,7 @@ final class Inquiry {
         List<PartReport.Blockage> met = ends.blockages().stream()
                 .filter(blockage -> causes.stream().anyMatch(Explanation.Cause::inside)
                         || reached.stream().anyMatch(end -> end.place().region() == blockage.region()))
+                .distinct()
                 .limit(Problems.MOST_HOLDERS)
                 .toList();
         var holders = new Holders(deployment.name(), () -> catalog, calls, leaderCalls);

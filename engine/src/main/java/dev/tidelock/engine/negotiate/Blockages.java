@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.match.Rack;
@@ -90,13 +91,19 @@ final class Blockages {
 
     /** The step is about to fire. A cell's item stays when it is read, so only this shows that it suits some puts. */
     void noteStep(View view, Step step) {
-        if ((notes.isEmpty() && saved.isEmpty()) || step.refusal() != null) {
+        if ((notes.isEmpty() && saved.isEmpty() && !usesBlamedCell(view, step)) || step.refusal() != null) {
             return;
         }
         Set<Integer> used = IntStream.range(0, step.uses()).mapToObj(step::end).collect(Collectors.toSet());
         boolean hasPut = used.stream().anyMatch(end -> view.end(end).kind() == End.Kind.PUT);
         notes.entrySet().removeIf(note -> hasPut && note.getValue().refusedPut() && used.containsAll(note.getKey()));
-        saved.noteStep(view, hasPut ? used.stream().map(view::end).collect(Collectors.toSet()) : Set.of());
+        saved.noteStep(view, hasPut ? used.stream().map(view::end).collect(toImmutableSet()) : Set.of());
+    }
+
+    private static boolean usesBlamedCell(View view, Step step) {
+        return view.hasFarCells
+                && IntStream.range(0, step.uses())
+                        .anyMatch(use -> view.end(step.end(use)) instanceof MirrorEnd far && far.blamed);
     }
 
     Stream<PartReport.Blockage> standing() {

@@ -43,6 +43,9 @@ final class MirrorEnd extends LiveEnd {
     long asked;
     long answered;
 
+    /** See {@link SavedBlockages#blames}. */
+    boolean blamed;
+
     // Kept by the borrower.
     Messages.Loans.Want want = Messages.Loans.Want.NOTHING;
     int returnedLoan;
@@ -67,6 +70,7 @@ final class MirrorEnd extends LiveEnd {
         loanUnreported |= loanChanged;
         blocked = offer.getBlocked();
         certain = offer.getCertain();
+        blamed = offer.getBlamed();
         awaitsWord = offer.getAwaitsWord();
         settling = offer.getSettling();
         Bidder.noteClaims(this, offer.getClaimsList());

@@ -285,6 +285,9 @@ final class Offers {
         if (owner != null) {
             offer.setOwnerShard(owner.shard()).setOwnerTerm(owner.term());
         }
+        if (end.kind() == End.Kind.CELL) {
+            offer.setBlamed(negotiation.savedBlockages.blames(end));
+        }
         if (end.kind() == End.Kind.CELL && end.contentUnreported) {
             end.contentUnreported = false;
             offer.setContentChanged(true);

@@ -8,6 +8,7 @@ import dev.tidelock.engine.end.RackLane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.negotiate.Blockages.Item;
 import dev.tidelock.engine.negotiate.Blockages.Note;
+import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Effect.Blockage.Holder;
 import dev.tidelock.model.End;
@@ -26,10 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class SavedBlockages {
     private static final int LEVEL = 4;
 
+    private final Negotiation negotiation;
     private final Region region;
 
-    SavedBlockages(Region region) {
-        this.region = region;
+    SavedBlockages(Negotiation negotiation) {
+        this.negotiation = negotiation;
+        this.region = negotiation.region;
     }
 
     void save(Note note) {
@@ -49,6 +52,51 @@ final class SavedBlockages {
                     note.fault().expression(),
                     note.fault().error()));
         }
+        for (int place = 0; place < holders.size(); place++) {
+            if (note.items().get(place).end() instanceof MirrorEnd far) {
+                tellHome(
+                        far,
+                        Messages.Loans.Blockage.newBuilder()
+                                .setIndex(holders.get(place).index())
+                                .setFingerprint(holders.get(place).fingerprint())
+                                .setExpression(note.fault().expression())
+                                .setError(note.fault().error()));
+                far.blamed = far.kind() == End.Kind.CELL;
+            }
+        }
+    }
+
+    /** A change hands state on only with the items, so their home keeps a report too. It goes ahead of the share that refuses the put. */
+    private void tellHome(MirrorEnd end, Messages.Loans.Blockage.Builder blockage) {
+        negotiation.forward(Messages.Loans.newBuilder()
+                .addAllRoute(end.piece.route)
+                .addBlockages(blockage.setEnd(end.index))
+                .build());
+    }
+
+    void receive(Messages.Loans loans) {
+        for (Messages.Loans.Blockage told : loans.getBlockagesList()) {
+            if (region.part.isRunning() && region.own.offeredEnds().get(told.getEnd()) instanceof OwnEnd end) {
+                var blockage = new Effect.Blockage(
+                        end.store.index(),
+                        List.of(new Holder("", told.getIndex(), told.getFingerprint())),
+                        told.getExpression(),
+                        told.getError());
+                if (!region.part.store.blockages().contains(blockage)) {
+                    region.part.write(blockage);
+                }
+                region.report(end);
+            }
+        }
+    }
+
+    /** Whether the cell's home has a report that names it alone. */
+    boolean blames(LiveEnd cell) {
+        return cell instanceof MirrorEnd far
+                ? far.blamed
+                : !isEmpty()
+                        && saved().anyMatch(saved ->
+                                saved.holders().getFirst().name().isEmpty() && cell.equals(ownEnd(saved.end())));
     }
 
     /** A step with a put is about to use those ends. It ends what they had blocked, and so has any step that took one of the items. */
@@ -63,6 +111,12 @@ final class SavedBlockages {
                 })
                 .toList()
                 .forEach(saved -> region.part.write(saved.ended()));
+        for (LiveEnd end : usedWithPut) {
+            if (end instanceof MirrorEnd cell && cell.blamed) {
+                cell.blamed = false;
+                tellHome(cell, Messages.Loans.Blockage.newBuilder());
+            }
+        }
     }
 
     boolean isEmpty() {

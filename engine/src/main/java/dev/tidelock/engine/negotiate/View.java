@@ -34,6 +34,7 @@ final class View implements Ends {
 
     final List<LiveEnd> bufferEnds;
     final boolean hasRacks;
+    final boolean hasFarCells;
 
     private final Negotiation negotiation;
     private final Chain self;
@@ -49,7 +50,7 @@ final class View implements Ends {
         List<Piece> pieces = List.copyOf(negotiation.mirrors.pieces());
         this.negotiation = negotiation;
         this.self = region.part.self;
-        this.blockages = new Blockages(new SavedBlockages(region));
+        this.blockages = new Blockages(negotiation.savedBlockages);
 
         this.ends = pieces.stream().flatMap(piece -> piece.ends.stream()).toArray(LiveEnd[]::new);
         for (int index = 0; index < ends.length; index++) {
@@ -61,6 +62,7 @@ final class View implements Ends {
                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
                 .toList();
         this.hasRacks = bufferEnds.stream().anyMatch(end -> end.rackLane() != null);
+        this.hasFarCells = ends().anyMatch(end -> end.kind() == End.Kind.CELL && !end.piece.isOwn());
         this.sleepers = new Sleepers(this, region, pieces);
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,16 +75,16 @@ class SetAsideTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fifo<9>(free, b)", "bag<9>(free, b)", "delay<\"1ms\", 9>(free, b)", "variable(free, b)"})
-    void andAChangeThatKeepsItsExpression(String holder) {
+    @MethodSource("holdersAndPlacements")
+    void andAChangeThatKeepsItsExpression(String holder, String placement) {
         String body = "(free, request, booked) { sync(request, a) " + holder + " %s fifo<%d>(c, booked) }";
-        Lockstep cluster = new Lockstep(body.formatted(binop("a + b"), 9), "");
+        Lockstep cluster = new Lockstep(body.formatted(binop("a + b"), 9), placement);
         cluster.open("free").put(value("'x'"));
         cluster.run(50);
         cluster.open("request").put(value("1"));
         cluster.run(50);
         for (int places : List.of(10, 11)) {
-            cluster.change(body.formatted(binop("a + b"), places), "").finish();
+            cluster.change(body.formatted(binop("a + b"), places), placement).finish();
             cluster.run(100);
             assertThat(new Holders(cluster).blocked()).hasSize(1);
         }
@@ -91,6 +92,13 @@ class SetAsideTest {
         cluster.open("request", "suiting").put(value("'y'"));
         cluster.run(100);
         assertThat(new Holders(cluster).blocked()).isEmpty();
+    }
+
+    static Stream<Arguments> holdersAndPlacements() {
+        return Stream.of("fifo<9>(free, b)", "bag<9>(free, b)", "delay<\"1ms\", 9>(free, b)", "variable(free, b)")
+                .flatMap(holder -> Stream.of("", "request=0 a=0 c=0 booked=0 free=1 b=1")
+                        .filter(placement -> placement.isEmpty() || !holder.startsWith("bag"))
+                        .map(placement -> Arguments.of(holder, placement)));
     }
 
     @Test
