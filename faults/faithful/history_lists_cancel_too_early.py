@@ -41,7 +41,8 @@ def case() -> Verdict:
         steps = c.call("history", {"connector": "yard", "limit": 1000}).check().body["steps"]
     ports = [step["operations"][0]["port"].removeprefix("yard/") for step in steps]
     early = sum(pair == ("cancel", "result") for pair in zip(ports, ports[1:]))
-    return ports.count("cancel") == ARGS.jobs and not early, f"{early} of {ports.count('cancel')} cancels came too early"
+    listed = ports.count("cancel")
+    return listed == ARGS.jobs and not early, f"{early} of {listed} cancels came too early"
 
 
 if __name__ == "__main__":
