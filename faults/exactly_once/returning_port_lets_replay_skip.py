@@ -7,23 +7,29 @@ stdin fail as REPARTITIONED".
 An import gets 20 of its 40 lines into two partitions, and they are delivered. A deploy makes three partitions and
 renames the port. The next one gives the port its old name back. The import is run again: it must be refused, or
 deliver the other 20.
---control keeps the port's name throughout."""
+--control keeps the port's name throughout. With --old, that release begins the cluster, whose upgrade is not finished.
+The division may then be refused."""
 
 import json
 from collections import Counter
 
 from harness.cluster import Cluster, Verdict, options, require, run, say
+from harness.upgrading import EarlierRelease
 
 LINES = [json.dumps({"id": n}) + "\n" for n in range(40)]
 
 
 def case() -> Verdict:
-    control = options(control=False).control
+    chosen = options(control=False, old="")
+    earlier = EarlierRelease(chosen.old) if chosen.old else None
     with Cluster(3, "384m") as c:
+        if earlier:
+            earlier.crash_and_upgrade(c)
 
         def deploy(port: str, count: int) -> None:
             body = f"({port}, out) {{ fifo<1000>({port}, out) }}"
-            c.try_deploy("q", body, "--partitions", count, "--key", "id", "--yes").check()
+            result = c.try_deploy("q", body, "--partitions", count, "--key", "id", "--yes")
+            require(result.code == 0 or (earlier and "upgrade --finish" in result.text), result.text)
 
         def take() -> list[int]:
             lines = c.cli("take", "q/out", "--follow", "--timeout", "3s").out.splitlines()
@@ -32,7 +38,7 @@ def case() -> Verdict:
         deploy("in", 2)
         c.cli("put", "q/in", "--client", "import", "--seq", 1, feed="".join(LINES[:20])).check()
         require(len(got := take()) == 20, got)
-        deploy("in" if control else "orders", 3)
+        deploy("in" if chosen.control else "orders", 3)
         deploy("in", 3)
         result = c.cli("put", "q/in", "--client", "import", "--seq", 1, feed="".join(LINES))
         say(f"the second run exits with {result.code}:", result.text)

@@ -4,5 +4,5 @@
 - **How it showed.** One deploy changed the count and renamed the port, and the next gave the name back. The repeat of an import then went by the old partitions' numbers.
 - **Cause.** A new division ended generations and marked numbers only at the ports that run.
 - **Fix.** It does so at closed ports too.
-- **Cost.** It needs level 4.
-- **Test.** The script, which is a guard.
+- **Cost.** It needs level 4. Before that, a new division that leaves out a put port is refused.
+- **Test.** The script, which is a guard. For level 3, the script with `--old`, and `DivisionTest`.

@@ -19,6 +19,7 @@ import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.deploy.Recipe.Placed;
 import dev.tidelock.cluster.control.rollout.JointStart;
 import dev.tidelock.cluster.control.rollout.JointStop;
+import dev.tidelock.cluster.control.rollout.Legacy;
 import dev.tidelock.cluster.control.rollout.Refusals;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.Attempt;
@@ -272,6 +273,11 @@ public final class PartitionDeploys {
         private void requireNothingStranded() {
             long epoch = Partitioning.epochOf(latest());
             boolean anyEpoch = writer.committed().level() >= Levels.FOURTH;
+            if (redivides() && !anyEpoch) {
+                family.stream()
+                        .filter(row -> targets.contains(row.name()) && !row.keepsNothing())
+                        .forEach(row -> Redivision.requirePutPorts(row, request.connector()));
+            }
             List<Deployment> rows = family.stream()
                     .filter(row -> redivides() && row.isStopped() && !row.keepsNothing())
                     .filter(row -> anyEpoch || row.layout().epoch() == epoch)
@@ -342,6 +348,11 @@ public final class PartitionDeploys {
                 @Override
                 public void require(Deployment row, List<Found> stocks) {
                     Redivision.require(row, stocks);
+                    // A take may have completed since the rehearsal.
+                    Legacy.twinName(row.name())
+                            .filter(targets::contains)
+                            .ifPresent(heir -> Legacy.requireNoSecondCopy(
+                                    heir, stocks, writer.committed().level()));
                 }
 
                 @Override

@@ -19,6 +19,7 @@ import dev.tidelock.net.Levels;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -59,12 +60,16 @@ public final class Legacy {
                 .toList();
     }
 
+    public static Optional<String> twinName(String name) {
+        int index = PartitionNames.indexOf(name);
+        return index > 0
+                ? Optional.empty()
+                : Optional.of(index == 0 ? PartitionNames.wholeOf(name) : PartitionNames.of(name, 0));
+    }
+
     /** The row of the name's twin, if that has run since the name's earlier layout. */
     public static @Nullable Deployment twinOf(Catalog catalog, String name, @Nullable Layout earlier) {
-        int index = PartitionNames.indexOf(name);
-        Deployment twin = index > 0
-                ? null
-                : catalog.deployments().get(index == 0 ? PartitionNames.wholeOf(name) : PartitionNames.of(name, 0));
+        Deployment twin = twinName(name).map(catalog.deployments()::get).orElse(null);
         boolean ranLast = twin != null
                 && (earlier == null
                         || earlier.parts().isEmpty()
@@ -113,9 +118,18 @@ public final class Legacy {
 
     /** Before level 4 a twin's ports cannot be marked as handed on, so a take that they keep would be kept twice. */
     void requireNoSecondCopy(String name, int level) {
-        List<String> kept = keeping(Found.stocks(stocks).stream()
-                .filter(port -> isTakePort(port) && portsOfTwin.contains(port.name()))
-                .toList());
+        requireNoSecondCopy(
+                name,
+                stocks.stream()
+                        .filter(found -> portsOfTwin.contains(found.stock().name()))
+                        .toList(),
+                level);
+    }
+
+    /** The same, given what the twin has. */
+    public static void requireNoSecondCopy(String name, List<Found> ofTwin, int level) {
+        List<String> kept =
+                keeping(Found.stocks(ofTwin).stream().filter(Legacy::isTakePort).toList());
         if (level < Levels.FOURTH && !kept.isEmpty()) {
             throw Refusals.of(
                     name + " would inherit takes for which no client has said done",

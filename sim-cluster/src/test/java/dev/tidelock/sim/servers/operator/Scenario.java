@@ -23,6 +23,15 @@ final class Scenario {
 
     /** On clusters of another size. */
     static void play(Predicate<Mix> size, Consumer<Stage> script) {
+        playOn(size.and(mix -> !mix.beginsAtEarlierLevel), script);
+    }
+
+    /** As before {@code upgrade --finish}. */
+    static void playAtEarlierLevel(Consumer<Stage> script) {
+        playOn(mix -> mix.servers == 3 && mix.beginsAtEarlierLevel, script);
+    }
+
+    private static void playOn(Predicate<Mix> size, Consumer<Stage> script) {
         ClusterSimulation.prepare();
         LongStream.iterate(1, seed -> seed + 1)
                 .filter(seed -> size.and(Scenario::isPlain).test(new World(seed, false).mix))
@@ -40,6 +49,6 @@ final class Scenario {
     }
 
     private static boolean isPlain(Mix mix) {
-        return !mix.faulty && !mix.beginsAtEarlierLevel && !mix.bulky;
+        return !mix.faulty && !mix.bulky;
     }
 }
