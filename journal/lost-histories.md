@@ -24,4 +24,5 @@ Nobody can be asked here, since only clients remember. Two histories from one ba
 Time would need as many ids a second as a shard can fire, which uses up the 46 bits in two years. So a leader skips between 1/256 and 1/64 of the unused ids at random (`Renumbering`), as an ordinary reservation.
 
 The least skip, at first 2.7 x 10^11 ids, clears the history that simply went on. Two forks of one state overlap with a chance of about 1 in 400,000 for each million steps that one of them fires.
+Wider ids, with the history's mark in each, would make that chance negligible. But the protocol and all stored outcomes have 64 bits for one, so that has not been tried.
 A skip takes 1% of what is left, and a restore or recovery may take up to three.

@@ -11,4 +11,6 @@ A model that tested [standing takes](../standing-takes.md) found it, with `busy_
 | One take for each handler, as in 0.6.0 | The `lossy` then drops jobs beside idle handlers, which is worse than a delay. |
 | Withdraw the other takes at once | It narrows the window to a round trip, and opens a gap after every quick job. |
 
-What is left to try is a report that gives an attempt back uncounted, which `jobs` does not have.
+What is left to try is a report that gives an attempt back uncounted, which `jobs` does not have. A worker would send it when it withdraws its takes, and the `lossy` would then treat the job as it does without partitions.
+The worker must know beforehand that the cluster has that report. Where a buffer lies before `result`, an earlier one would complete the put and make a dead letter of it, and the attempt would count.
+So it takes a new kind of result, a field in `Opened`, and a change to all three libraries and to `verify`.

@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.HistoryReader;
 import dev.tidelock.engine.HistoryReader.Period;
@@ -149,6 +150,77 @@ class HistoryTimesTest {
         assertThat(LogItems.epochMillis(reader.taken.getFirst()))
                 .isLessThanOrEqualTo(answeredMillis)
                 .isEqualTo(steps(Period.ANY).getFirst().epochMillis());
+    }
+
+    /** Expected to fail, as the known issues say. */
+    @Test
+    void alsoIfBothShardsFailOverWithinIt() {
+        start("(in, out) { sync(in, m) log<\"1d\", 99>(m, out) }", "in=0 m=1 out=1", DAY_MILLIS);
+        cluster.spread(100);
+        cluster.open("out", "audit").take();
+        Service writer = cluster.open("in");
+        writer.put(Service.item(0));
+        cluster.runUntil(1000, () -> writer.completions() == 1);
+        long answeredMillis = nowMillis();
+        cluster.host(1).paused = true;
+        cluster.run(100);
+        cluster.elect(0);
+        cluster.elect(1);
+        disk.attach();
+        Service reader = cluster.open("out", "audit");
+        reader.take();
+        disk.run(2000);
+        long atMillis = LogItems.epochMillis(reader.taken.getFirst());
+
+        assertThatThrownBy(() -> assertThat(atMillis).isLessThanOrEqualTo(answeredMillis))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail, as the known issues say. Like partitions, the two queues hear nothing of each other. */
+    @Test
+    void afterAClockThatWasFarAheadStepsAreListedBeforeLaterOnesOfOtherParts() {
+        start("(in, out, x, y) { fifo<9>(in, out) fifo<9>(x, y) }", "in=0 out=0 x=1 y=1", DAY_MILLIS);
+        elect(400 * DAY_MILLIS);
+        put(0);
+        elect(0);
+        put(1);
+        cluster.open("x").put(Service.item(2));
+        disk.run(10);
+        List<Long> rightlyDated = values(new Period(0, nowMillis()));
+
+        assertThat(rightlyDated).containsExactlyInAnyOrder(1L, 2L);
+        assertThatThrownBy(() -> assertThat(rightlyDated).containsExactly(1L, 2L))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail, as the known issues say. */
+    @Test
+    void aResultThatACancelCameTooLateForIsListedBeforeIt() {
+        start(
+                "(in, work, result, out, cancel, gone) { sync(result, r)"
+                        + " cancellablejobs<\"value\", \"1h\", 2, 9>(in, work, r, out, out, cancel, gone) }",
+                "in=0 work=0 r=0 out=0 cancel=0 gone=0 result=1",
+                DAY_MILLIS);
+        cluster.spread(100);
+        put(7);
+        Service worker = cluster.open("work");
+        Service out = cluster.open("out");
+        worker.take();
+        out.take();
+        disk.run(500);
+        String ticket = Values.tree(worker.taken.getFirst()).path("ticket").toString();
+        cluster.open("result").put(Value.json("{\"ticket\":" + ticket + ",\"value\":1}"));
+        disk.run(100);
+        cluster.open("cancel").put(Service.item(7));
+        disk.run(1000);
+        List<String> ports = steps(Period.ANY).stream()
+                .map(step -> step.operations().getFirst().end())
+                .toList();
+
+        assertThat(out.taken).hasSize(1);
+        assertThat(ports).contains("result", "cancel");
+        assertThatThrownBy(() -> assertThat(ports).containsSubsequence("result", "cancel"))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

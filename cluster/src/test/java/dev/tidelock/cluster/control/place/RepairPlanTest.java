@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control.place;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -116,13 +117,23 @@ class RepairPlanTest {
 
     /** Among 10,000 ids, about 180 of these starts would share one. Among 76 million, ten do so less than once in 10^20 runs. */
     private static void assertStartsGiveOutOtherIds(Catalog stored) {
-        assertThat(Stream.generate(() -> Catalogs.edited(stored, edit -> edit.markBeyond(0)))
-                        .limit(2000)
-                        .map(started ->
-                                ShardIds.free(started, LiveServers.EVERYONE).nextInt())
-                        .distinct()
-                        .count())
-                .isGreaterThan(1990);
+        assertThat(distinctIdsOfStarts(stored, 2000)).isGreaterThan(1990);
+    }
+
+    /** Expected to fail, as the known issues say: about 42 of these starts share an id. */
+    @Test
+    void noTwoHistoriesGiveOutTheSameId() {
+        long distinct = distinctIdsOfStarts(catalog, 80_000);
+
+        assertThatThrownBy(() -> assertThat(distinct).isEqualTo(80_000)).isInstanceOf(AssertionError.class);
+    }
+
+    private static long distinctIdsOfStarts(Catalog stored, int starts) {
+        return Stream.generate(() -> Catalogs.edited(stored, edit -> edit.markBeyond(0)))
+                .limit(starts)
+                .map(started -> ShardIds.free(started, LiveServers.EVERYONE).nextInt())
+                .distinct()
+                .count();
     }
 
     @Test

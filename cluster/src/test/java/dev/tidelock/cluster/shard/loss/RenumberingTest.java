@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard.loss;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.store.Store;
 import java.util.stream.DoubleStream;
@@ -13,12 +14,23 @@ class RenumberingTest {
     /** Only chance parts two forks. By the manual's odds, about 240 of these 200 million pairs begin in the same million. */
     @Test
     void forksFromOneStateRarelyBeginWithinAMillionStepsOfEachOther() {
-        long beginnings = DoubleStream.generate(Renumbering::anyShare)
-                .limit(FORKS)
-                .mapToLong(share -> (long) (Math.scalb(share, Store.STEP_NUMBER_BITS) / STEPS))
-                .distinct()
-                .count();
+        assertThat(forksThatMeet()).isLessThan(500);
+    }
 
-        assertThat(FORKS - beginnings).isLessThan(500);
+    /** Expected to fail, as the known issues say. */
+    @Test
+    void noneDo() {
+        long met = forksThatMeet();
+
+        assertThatThrownBy(() -> assertThat(met).isZero()).isInstanceOf(AssertionError.class);
+    }
+
+    private static long forksThatMeet() {
+        return FORKS
+                - DoubleStream.generate(Renumbering::anyShare)
+                        .limit(FORKS)
+                        .mapToLong(share -> (long) (Math.scalb(share, Store.STEP_NUMBER_BITS) / STEPS))
+                        .distinct()
+                        .count();
     }
 }
