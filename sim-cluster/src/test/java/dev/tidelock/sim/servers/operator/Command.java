@@ -189,6 +189,9 @@ enum Command implements Kind {
                 .ask("upgrade --finish", admin -> admin.upgrade(new Upgrade(true)))
                 .reply()
                 .filter(reply -> stage.world.mix.beginsAtEarlierLevel && reply.level() == cluster.newestLevel)
-                .ifPresent(reply -> stage.world.note("level is raised", reply));
+                .ifPresent(reply -> {
+                    stage.world.note("level is raised", reply);
+                    stage.raisedNanos = Math.min(stage.raisedNanos, stage.world.clock.nanos());
+                });
     }
 }

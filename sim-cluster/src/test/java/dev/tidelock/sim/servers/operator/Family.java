@@ -21,6 +21,7 @@ import dev.tidelock.sim.servers.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** As {@link Tenant}, for a name that is deployed now in partitions and now whole. Each partition has a ledger of its own. */
@@ -36,6 +38,13 @@ final class Family {
 
     /** A client completed an operation that it sent at the second time, in a generation that it had by the first. */
     private record Lifetime(String client, long sinceNanos, long sentNanos) {}
+
+    record Debt(String client, long takes, String port) {}
+
+    private static final Pattern DEBT = Pattern.compile("([\\w-]+) has not said done for (\\d+) items? at ([\\w@/-]+)");
+
+    /** Those that have neither resumed nor confirmed, whose takes may hold up nothing. */
+    final Set<String> plainClients = new HashSet<>();
 
     final List<Shape> shapes;
     final List<RoutingClient> clients = new ArrayList<>();
@@ -61,6 +70,9 @@ final class Family {
     private final List<Span> repartitionings = new ArrayList<>();
     private final List<Lifetime> lifetimes = new ArrayList<>();
     private int rests;
+
+    /** When partitions were first asked for. A restored cluster may have had them all along. */
+    long firstDivisionNanos = Span.NEVER;
 
     Family(Stage stage, boolean hasKeyedBuffers) {
         this.hasKeyedBuffers = hasKeyedBuffers;
@@ -142,6 +154,9 @@ final class Family {
                         division.count() == 0
                                 ? null
                                 : new Deploy.Partitions(division.count(), division.key(), independent));
+        if (division.count() > 0) {
+            firstDivisionNanos = Math.min(firstDivisionNanos, world.clock.nanos());
+        }
         String words = "deploy " + NAME + " " + division + " " + shape + (confirm ? "" : " unconfirmed");
         Answer<Deploy.Reply> answer = stage.desk.ask(words, admin -> admin.deploy(request));
         changes.add(answer.span());
@@ -156,6 +171,7 @@ final class Family {
             world.note("change ends after some partitions", answer);
         }
         Partitioned target = Partitioned.running(division, shape.number());
+        boolean isOwed = namesReadersThatOwe(answer);
         model.add(words + ": " + brief(answer), answer.span(), state -> {
             boolean redivides = state.runs() && !state.division().equals(division);
             boolean asks = !confirm
@@ -165,7 +181,7 @@ final class Family {
                 boolean truthful = reply.applied() != asks && reply.changed() != state.equals(target);
                 return truthful ? List.of(asks ? state : target) : List.of();
             }
-            if (answer.isRefused() && !mayRefuse(state, redivides, shape, answer)) {
+            if (answer.isRefused() && !mayRefuse(state, redivides, shape, answer) && !(isOwed && !state.runs())) {
                 return List.of();
             }
             if (asks || (answer.isRefused() && !state.runs() && !stage.mayRefuse(answer.span()))) {
@@ -187,16 +203,31 @@ final class Family {
         return stage.mayRefuse(answer.span())
                 || isOwedToEarlierLevel(answer)
                 || (redivides && answer.toString().contains("undelivered"))
-                || (!state.runs() && answer.toString().contains("taken ahead"))
                 || state.shapes().values().stream()
                         .anyMatch(
                                 number -> shape.capacity() < shapes.get(number).capacity());
     }
 
-    /** Readers' numbers go on from partition 0 and back only from level 4 on. */
+    /** Readers' numbers go on from partition 0 and back only from level 4 on, and a division before that may have left takes behind. */
     boolean isOwedToEarlierLevel(Answer<?> refusal) {
         return world.mix.beginsAtEarlierLevel
-                && Stream.of("upgrade --finish", "from an earlier division").anyMatch(refusal.toString()::contains);
+                && ((refusal.toString().contains("upgrade --finish")
+                                && refusal.span().sentNanos() <= stage.raisedNanos)
+                        || (refusal.toString().contains("from an earlier division")
+                                && firstDivisionNanos <= stage.raisedNanos));
+    }
+
+    /** The takes for which a refusal says that it waits. */
+    static List<Debt> debtsIn(Answer<?> refusal) {
+        return DEBT.matcher(refusal.toString())
+                .results()
+                .map(debt -> new Debt(debt.group(1), Long.parseLong(debt.group(2)), debt.group(3)))
+                .toList();
+    }
+
+    private boolean namesReadersThatOwe(Answer<?> refusal) {
+        List<Debt> debts = debtsIn(refusal);
+        return !debts.isEmpty() && debts.stream().map(Debt::client).noneMatch(plainClients::contains);
     }
 
     void changeOne(int index, Shape shape) {

@@ -5,6 +5,7 @@ import static dev.tidelock.sim.servers.world.World.require;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.tidelock.cluster.api.Collect;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Layout;
@@ -80,6 +81,7 @@ final class FamilyAudit {
     }
 
     void afterRestore(Family original, SavedBackup backup) {
+        family.firstDivisionNanos = original.firstDivisionNanos;
         Partitioned found = family.look();
         // A change that was under way at the cut may end otherwise than it did.
         if (original.changes.stream().noneMatch(backup.cut::overlaps)) {
@@ -100,17 +102,41 @@ final class FamilyAudit {
         divideAnew(division);
     }
 
-    /** It must work, unless it is refused for takes that nobody is left to acknowledge, or for the level. Those are then given up. */
+    /** It must work once the takes that it names have been collected. Only what the earlier level cannot hand on is given up. */
     private void deploy(Division division, boolean readersAreGone) {
         var answer = family.deploy(division, Shape.FREE, true);
+        boolean mayCollect = stage.status().require("status").level() >= Levels.FOURTH;
+        if (mayCollect) {
+            stage.raisedNanos = Math.min(stage.raisedNanos, world.clock.nanos());
+        }
+        while (readersAreGone && mayCollect && !Family.debtsIn(answer).isEmpty()) {
+            world.note("takes of lost readers keep a partition", answer);
+            Family.debtsIn(answer).forEach(this::collect);
+            answer = family.deploy(division, Shape.FREE, true);
+        }
         if (answer.isRefused()
                 && (family.isOwedToEarlierLevel(answer)
-                        || (readersAreGone && answer.toString().contains("taken ahead")))) {
-            world.note("takes of lost readers keep a partition", answer);
+                        || (readersAreGone
+                                && !mayCollect
+                                && !Family.debtsIn(answer).isEmpty()))) {
             family.undeploy(Division.WHOLE, true, true).require("undeploy");
             answer = family.deploy(division, Shape.FREE, true);
         }
         answer.require("deploy");
+    }
+
+    private void collect(Family.Debt debt) {
+        long takes = 0;
+        Collect.Place after = null;
+        do {
+            var request = new Collect(debt.port(), debt.client(), after, true);
+            Collect.Reply page = stage.desk
+                    .ask(request.toString(), admin -> admin.collect(request))
+                    .require("collect");
+            takes += page.takes().size();
+            after = page.last();
+        } while (after != null);
+        require(takes >= debt.takes(), "a deploy is refused for " + debt + ", but `collect` finds " + takes);
     }
 
     /** Whatever a storm has left half done, the same command finishes. */

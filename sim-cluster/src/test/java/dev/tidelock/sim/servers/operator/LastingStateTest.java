@@ -92,7 +92,7 @@ class LastingStateTest {
         /** Its reader has taken all, and has not said done. */
         TAKEN_AHEAD(4, 4, 0),
         LITTLE(5, 2, 0),
-        /** On servers with small heaps. */
+        /** On servers with small heaps, but for bags and pools, whose items never leave the heap. */
         ON_DISK(16, 2, 150_000);
 
         final int puts;
@@ -128,10 +128,6 @@ class LastingStateTest {
     }
 
     private static void cross(Holder holder, Fill fill) {
-        if (fill == Fill.ON_DISK && (holder == Holder.BAG || holder == Holder.POOL)) {
-            // Their items never leave the heap.
-            return;
-        }
         var shapes =
                 new Shapes(holder.compile("out", false), holder.compile("out", true), holder.compile("other", false));
         ClusterSimulation.prepare();
@@ -141,7 +137,7 @@ class LastingStateTest {
                     return mix.servers == 3
                             && !mix.faulty
                             && !mix.beginsAtEarlierLevel
-                            && mix.bulky == (fill == Fill.ON_DISK);
+                            && mix.bulky == (fill == Fill.ON_DISK && holder != Holder.BAG && holder != Holder.POOL);
                 })
                 .findFirst()
                 .orElseThrow();
@@ -218,12 +214,10 @@ class LastingStateTest {
                     assertThat(done).as(context).isEqualTo(mayEnd && fill != Fill.TAKEN_AHEAD);
                 case RENAME_AND_RETURN, PURGE -> {}
             }
-            // A large one is costly to fill, so it goes through all operations in a row.
-            boolean probed = done && (fill != Fill.ON_DISK || operation == Operation.RESTORE);
-            if (probed) {
+            if (done) {
                 assertThat(probe()).as(context).isEqualTo(expected);
             }
-            return probed;
+            return done;
         }
 
         /** A forgotten name comes back only when that is asked for, however it is divided, and has nothing left. */

@@ -84,6 +84,9 @@ final class RoutingClient {
         world = stage.world;
         name = "router-" + stage.nextNumber();
         confirms = !world.mix.beginsAtEarlierLevel && world.chance(0.6);
+        if (!confirms) {
+            family.plainClients.add(name);
+        }
     }
 
     void start(long restMillis, Runnable operation) {
@@ -294,6 +297,7 @@ final class RoutingClient {
 
     /** No rejected request may have used its seq. A partition that is gone cannot be resumed, and is tried again later. */
     private void resume(Lane lane) {
+        family.plainClients.remove(name);
         long generation = world.random.nextLong(2, Long.MAX_VALUE);
         Request request = Request.newBuilder()
                 .setOpen(opening(lane).setResume(true).setGeneration(generation))

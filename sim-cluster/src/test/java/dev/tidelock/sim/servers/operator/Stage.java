@@ -44,6 +44,9 @@ final class Stage {
     /** How many operators and faults are at work. */
     int busy;
 
+    /** When `upgrade --finish` first said that the cluster has the newest level. */
+    long raisedNanos = Span.NEVER;
+
     boolean mayLoseDisk;
     boolean hasLostDisk;
 
