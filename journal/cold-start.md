@@ -56,3 +56,19 @@ At 300 puts a second, `handoff`'s median had risen by a tenth or more. Profiles 
 
 The thresholds now rise three times as fast while the compiler has a queue, and a cold start under load was no worse. A server's start and first deploy cost 6.4 s of processor time, against 5.3.
 Lowering them only for our own, Netty's, gRPC's and protobuf's code gained and cost the same.
+
+## The whole rate from the first second
+
+Quaymark at 600,000 on 32 cores should have caught up within 60 s, and the aim was 20. It [took 27 to 46 s](shorter-logs.md), and over 48 in a machine's first run. **The aim was missed.**
+
+| In the best run | |
+|---|---|
+| Thousands of puts in the first seconds | 41, 224, 397, 467, 507, 542, 618 |
+| So the backlog | 1.4 million |
+| Thousands a second while catching up | 600 to 730, with 5 cores idle |
+| Servers' µs a put over the 48 s | 30, against 24 when warm |
+
+**Moves drilled beside the real load.** A server counted as cold until it had written 1,000 records, and one that is behind writes few and large ones. Each move to it then took 4 to 12 s.
+A server that has written 8 MiB as a leader now begins no drill, and ends the one under way. That was not timed by itself.
+
+What stands in the way is the compilers' work, about 10 s of a core for each server, and a margin of a fifth over the rate. Drills would do that work before the load, but a local cluster does not know that load is coming until its streams open, 2 s ahead.

@@ -43,7 +43,7 @@ With all five, three more kills cost `hot` 252, 297 and 212, and `hot-cut` 307, 
 
 | Design | Longest wait | Why not |
 |---|---|---|
-| No speculation in the compiler (`PerMethodTrapLimit=0`) | `hot-cut`: 268, 293, 287 against 303, 344, 332 | It would change all compiled code for good, to gain 45 once. What that costs a put was not measured. |
+| No speculation in the compiler (`PerMethodTrapLimit=0`) | `hot-cut`: 268, 293, 287 against 303, 344, 332 | It would change all compiled code for good, to gain 45 once. What that costs a put was not measured. It was [adopted later](no-speculation.md). |
 | Compiler threads at nice 10 | `hot-cut`: 281, 305, 293 against the same | On two busy cores the compiler would get a tenth of its share, which should lengthen a cold start under load. That was not measured. |
 | [Repeats go to the likeliest successor during the election](attempts/repeats-during-the-election.patch) | `hot`: 199, 213, 223 against 252, 297, 212, side by side | **It won, and is not finished.** On four shared cores its gain had been lost in the noise. It has no tests, and no simulator runs a gRPC stream or the Java library. The time for which a successor holds a repeat is missing from that one's timeout and age. |
 | [Repeats start slowly](attempts/repeats-start-slowly.patch), so that the oldest are answered first | `hot` on four shared cores: 305, 340 against 307, 332 | The first answers came 15 to 30 ms sooner, and later puts waited longer than those had. |
