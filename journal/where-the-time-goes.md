@@ -205,3 +205,19 @@ At 400,000, kills of the hottest leaders cost 232 (`manifest`), 348 (`clearance`
 ## Halfway
 
 **Question.** Do a balancer that goes by connectors' waits, forwarded cargo and emptied sockets end those episodes? And what breaks when a site is cut off at the peak, or all power is lost?
+
+One cluster ran two builds that merged the changes then under way, so they have no commit on main.
+
+| Workload | Typical put | Slowest 1% | Mean machine's cores: computing, sending, lost, idle | Why the last were last |
+|---|--:|--:|---|---|
+| Quaymark at 800,000, for 120 s | 36 | 4,227 | 0.48, 0.50, 0.31, 0.68 | More work: the hottest `manifest` fell 10 s behind in the warm-up, and gained only 5% a second. One of its followers had lost 0.8 of a core, so the other fed three or four readers, with 110 to 150 MB/s. |
+| `keyed` at 1,060,000, for 60 s | | 55 to 80 in the median load machine's usual second | 0.59, 0.53, 0.13, 0.73, with a catch-up before it | |
+
+`clearance` was no longer the tail: its p99 was 151, against 827. The balancer made about five moves in 10 s, against twenty.
+
+Three of the second run's 36 load machines could not deploy, so it lacked their share, and its results could not be merged. The others had no refusal or unknown outcome, and drained.
+
+| Fault under `keyed` at 1,060,000 | What followed |
+|---|---|
+| One site's 26 servers are cut off for 15 s | The rate went on. The longest wait was 5.5 s, just after the cut healed. Single connectors were 2 to 4 s behind for 40 s more. |
+| All 80 lose power | Puts completed again 7 s after the servers were started, and at up to 1,620,000 a second. Most load machines had caught up 40 s after the cut, and a few were still 20 to 35 s behind. |
