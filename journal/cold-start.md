@@ -71,4 +71,11 @@ Quaymark at 600,000 on 32 cores should have caught up within 60 s, and the aim w
 **Moves drilled beside the real load.** A server counted as cold until it had written 1,000 records, and one that is behind writes few and large ones. Each move to it then took 4 to 12 s.
 A server that has written 8 MiB as a leader now begins no drill, and ends the one under way. That was not timed by itself.
 
+Two sets of flags were each run once beside the usual ones, on three servers and nine shared cores, and neither was kept.
+
+| Flags | Result |
+|---|---|
+| Simpler loops (no unswitching, peeling, vectors or removal of range checks), and no profile of casts | 8% less compiling in the first 25 s, but a put cost 38.5 µs against 36.1 |
+| Those, and less profiling while the compiler is behind | Both caught up after 36 s. The longest wait was 18 s against 25. |
+
 What stands in the way is the compilers' work, about 10 s of a core for each server, and a margin of a fifth over the rate. Drills would do that work before the load, but a local cluster does not know that load is coming until its streams open, 2 s ahead.
