@@ -19,11 +19,13 @@ It then fires steps for as long as each was possible at that instant, so one rou
 - With a steady reader, places always come with the answer. If they ended the batch, a `lossy` would never drop. So the steps may use one half's new places, and then take effect when that half answered.
 - Served clients keep their place before those that came after the question. Otherwise one slow writer would end each batch.
 
-`sim/seeds sites` draws such plans. Of 1,500 seeds, with 15,687 questions, none failed. With no questions 21 of 223 failed, and with newer requests let into a batch 8 of 500, all on a step that the reference forbids.
+`sim/seeds sites` draws such plans. Of 4,000 seeds, with about ten questions each, none failed. With no questions 21 of 223 failed, and with newer requests let into a batch 8 of 500, all on a step that the reference forbids.
 
 ## What it costs, and what is left
 
 Nothing changes without `durability: site`, or while the fifo has room. Once it looks full, each batch waits a round trip and a commit.
+With seven servers on three busy cores and 10 ms between sites, a single put that was dropped took 33 and 35 ms at the median, against 5 and 12 with the fifo whole at the writer.
+One Python writer with many puts open had 26,000 and 52,000 dropped a second, against 36,000 and 70,000.
 
 If its reader is then out of reach, the `lossy` waits, and so does a bag that would pass an item over. That cannot be helped: the reader may have taken an item, or else the reader would have to wait.
 
