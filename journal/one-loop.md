@@ -124,4 +124,4 @@ A server has one loop. Each cycle reads the sockets, runs Raft and the engines, 
 |---|---|
 | Writes and fsyncs | On disk threads |
 | Engines and state machines | On *strands* inside the cycle. If one stays away for 20 to 40 ms, a standby thread takes the loop over, so heartbeats never wait for it. |
-| A busy strand, and clients' sockets | On threads of their own, if the server has more than two cores. With two, only a strand that works for 30% of the time. |
+| A busy strand, and clients' sockets | On threads of their own, if the server has more than two cores. With two, only a strand that works for 30% of the time, or [for 10% on a crowded loop](waits-between-servers.md#two-shards-on-two-cores). |
