@@ -26,6 +26,7 @@ All developers, testers and reviewers that these pages mention are models.
 - [What has become of an attempt](attempts-on-their-way.md): buffers, ports and dead letters tell a `jobs`, in place of its guess.
 - [Times of day under wrong clocks](times-of-day.md): servers compare clocks, and times go back only from far ahead.
 - [What channels need of placement](placement-needs.md): one list, and who yields when it meets the rules.
+- [A split fifo as a reason](asked-splits.md): a `lossy` or a bag asks the other half before it drops or passes.
 - [Where unpinned nodes go](placement.md): cutting the fewest wires.
 
 ## Steps across shards
@@ -158,6 +159,11 @@ All developers, testers and reviewers that these pages mention are models.
 - [The baseline](baseline.md): the commit against which speed is measured.
 - [Where the time went after the baseline](speed.md): the first profiles.
 - [One loop for sockets, Raft and the engine](one-loop.md): no thread hops for a put.
+- [Where votes and commits wait](waits-between-servers.md): sockets that were read once in a cycle, frames in a backlog, and two shards on two cores.
+- [Participants forward a round's cargo](forwarded-cargo.md): a hot coordinator sends each item twice in place of four times.
+- [Code that survives a fault](no-speculation.md): why servers compile every branch, and what that costs.
+- [The load generator's pauses and cost](open-takes-and-pauses.md): open takes, and what gives out at 800,000.
+- [A log that spans one snapshot](shorter-logs.md): the disk under a cold start.
 - [Crowds of clients](crowds.md): 12,000 clients whose messages each carry little.
 - [The tail of a crowd](tail-of-a-crowd.md): each wait of a put among 12,000 clients, measured.
 - [One loop on a machine with cores to spare](one-machine.md): when a server needs more threads.
