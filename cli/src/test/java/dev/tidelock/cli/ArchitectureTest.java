@@ -218,6 +218,7 @@ class ArchitectureTest {
                         "epochMillis",
                         "isTimeConfirmed",
                         "turnNanos",
+                        "sliceBytes",
                         "streamBytes",
                         "pieceBytes",
                         "runAside",

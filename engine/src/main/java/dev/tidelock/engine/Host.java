@@ -61,6 +61,11 @@ public interface Host {
         return 2_000_000;
     }
 
+    /** How much the puts of one part may add to each record, however crowded the log is. */
+    default int sliceBytes() {
+        return 64 << 10;
+    }
+
     /** Items that cross a cut to one reader are a stream from so many bytes in 100 ms. Its shard then leaves them to their coordinator's log. Puts in a stream go on ballots. */
     default long streamBytes() {
         return 16 << 10;

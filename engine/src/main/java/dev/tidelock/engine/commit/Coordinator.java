@@ -186,6 +186,7 @@ public final class Coordinator {
     public void addStep(Round round, List<Hold> holds) {
         bytesInFlight -= round.bytes;
         long heldBefore = round.heldBytes();
+        long itemsBefore = round.itemBytes();
         boolean mayRelyOnAbsence = false;
         boolean hasOptions = false;
         for (Hold hold : holds) {
@@ -205,6 +206,7 @@ public final class Coordinator {
         looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;
         region.part.rounds.add(round.heldBytes() - heldBefore);
+        region.notePlanned(round.itemBytes() - itemsBefore);
         int steps = holds.getFirst().steps();
         round.steps += steps;
         stepsInFlight += steps;
@@ -358,6 +360,9 @@ public final class Coordinator {
 
     private Round open() {
         Round round = new Round(context.newRound(region.id, region.part.self), context.nowNanos, context.ticket());
+        // Not when it closes: a decision later in the turn may reach the limit, and all deferred shares would be
+        // logged.
+        round.mayDefer = decisions.hasRoomForCopies();
         undecided.put(round.id.number(), round);
         opened.add(round);
         context.count(Counter.ROUNDS);
@@ -577,8 +582,7 @@ public final class Coordinator {
 
     private void sendPrepare(Round round) {
         List<Value> items = round.cargoItems();
-        Messages.Prepare prepare =
-                round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), decisions.hasRoomForCopies(), ballotBox);
+        Messages.Prepare prepare = round.close(reliesOnBuffers, !region.part.tracers.isEmpty(), ballotBox);
         if (prepare.getCargo().size() > context.host.streamBytes() / 2) {
             round.cargo = context.links.cargoes.send(cargoStream, round.id.number(), items, prepare.getCargo());
         }

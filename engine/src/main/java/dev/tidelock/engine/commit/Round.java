@@ -174,6 +174,11 @@ public final class Round {
         return bytes + ownBytes;
     }
 
+    /** The same, but an item that goes both ways counts about once. */
+    long itemBytes() {
+        return Math.max(bytes, ownBytes);
+    }
+
     boolean hasNextStep() {
         return committedHolds < holds.size() && holds.get(committedHolds).step() < prefix;
     }
@@ -321,8 +326,8 @@ public final class Round {
         return requireNonNull(prepare).cargo();
     }
 
-    Messages.Prepare close(boolean reliesOnBuffers, boolean traced, boolean mayKeep, BallotBox ballots) {
-        mayDefer = mayKeep && bytes > 0;
+    Messages.Prepare close(boolean reliesOnBuffers, boolean traced, BallotBox ballots) {
+        mayDefer &= bytes > 0;
         open = false;
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + hold.steps()));

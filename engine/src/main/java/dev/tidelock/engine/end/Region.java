@@ -70,6 +70,7 @@ public abstract class Region {
 
     private final int firstEnd;
     private final boolean readsItems;
+    private final boolean takesPuts;
     private final boolean hasRivalWriters;
     private final boolean hasRivalReaders;
     private final boolean mayRelyOnHalves;
@@ -77,6 +78,8 @@ public abstract class Region {
     private long backdatedTicket = PRESENT;
     private List<Consumer<Search>> awaitingRun = List.of();
     private List<Runnable> awaitingChange = List.of();
+    private boolean awaitsLog;
+    private final Runnable onLogGranted = this::logGranted;
 
     /** @param firstEnd the number of the fragment's first end within its part */
     protected Region(LivePart part, Fragment fragment, int firstEnd) {
@@ -86,6 +89,8 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
+        this.takesPuts =
+                !fragment.cuts().isEmpty() || fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUT);
         this.hasRivalWriters = !fragment.cuts().isEmpty() || hasSeveral(fragment, End.Kind.PUT);
         this.hasRivalReaders = !fragment.cuts().isEmpty()
                 || (hasSeveral(fragment, End.Kind.TAKE)
@@ -303,7 +308,30 @@ public abstract class Region {
     }
 
     public boolean isResting() {
-        return part.isResting(run);
+        return awaitsLog || part.isResting(run);
+    }
+
+    /**
+     * Whether it may plan more steps now. If not, it rests until it may. Only steps that may take puts wait for the part's
+     * share of the log, since the others make room in buffers.
+     */
+    public boolean mayPlan() {
+        if (takesPuts && !awaitsLog) {
+            awaitsLog = !part.logShare.hasRoom(onLogGranted);
+        }
+        return !isResting();
+    }
+
+    private void logGranted() {
+        awaitsLog = false;
+        schedule();
+    }
+
+    /** Its steps have added so much to the record, or to rounds. */
+    public void notePlanned(long bytes) {
+        if (takesPuts) {
+            part.logShare.spend(bytes);
+        }
     }
 
     /** See {@link LivePart#noteStep}. */

@@ -15,6 +15,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.engine.turn.Firing;
+import dev.tidelock.engine.turn.LogShares;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -45,6 +46,7 @@ public final class LivePart {
     public final boolean isSpread;
 
     public final Firing.Queue firing;
+    public final LogShares.Share logShare;
     public final FairSemaphore searchesAside;
     public final RoundLoad rounds;
     public final Budget budget;
@@ -87,6 +89,7 @@ public final class LivePart {
         this.context = context;
         this.id = PartId.of(store.part());
         this.firing = context.firing.new Queue(id);
+        this.logShare = context.logShares.new Share(() -> waitingBytes);
         this.budget = budget;
         this.searchesAside = new FairSemaphore(SEARCHES_ASIDE, context.searchesAside);
         this.store = store;

@@ -28,6 +28,7 @@ public final class Context {
     public final Timers timers = new Timers(owner);
 
     public final Firing firing;
+    public final LogShares logShares = new LogShares(() -> this.host.sliceBytes(), this::openRecord);
     public final ChunkCache chunks = new ChunkCache(this);
 
     /** For the answers to cancelled takes, which cost far more than the takes did. */
@@ -132,6 +133,7 @@ public final class Context {
 
     public void advanceTo(long nanos) {
         nowNanos = nanos;
+        logShares.advanceTo(nanos);
         if (untimedCutNanos.isPresent()) {
             commitNanos = nanos - untimedCutNanos.getAsLong();
             untimedCutNanos = OptionalLong.empty();
@@ -194,7 +196,7 @@ public final class Context {
 
     /** When the next record should be cut; never, if there is nothing to save. */
     public long recordDueNanos() {
-        if (recordIsUrgent || journal.size() > LINGERING_BYTES) {
+        if (recordIsUrgent || journal.size() > LINGERING_BYTES || logShares.awaitRecord()) {
             return nowNanos;
         }
         if (!afterCommit.isEmpty() || !journal.isEmpty()) {
@@ -209,8 +211,10 @@ public final class Context {
         recordIsUrgent = false;
         lingerUntilNanos = Long.MAX_VALUE;
         long cutNanos = nowNanos;
+        logShares.window.recordCut(cutNanos);
         afterCommit.add(() -> {
             recordsSaved++;
+            logShares.window.recordCommitted();
             untimedCutNanos = OptionalLong.of(cutNanos);
         });
         List<Runnable> taken = afterCommit;
@@ -220,6 +224,7 @@ public final class Context {
 
     public boolean hasWork() {
         return firing.hasWork()
+                || logShares.hasWork()
                 || !(sweeping.isEmpty() && reporting.isEmpty() && closing.isEmpty() && !timers.hasUnstarted());
     }
 

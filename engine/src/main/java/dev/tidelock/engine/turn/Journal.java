@@ -179,7 +179,7 @@ public final class Journal {
         return size() > RECORD_BYTES;
     }
 
-    int size() {
+    public int size() {
         return record.size();
     }
 

@@ -61,6 +61,8 @@ final class Leadership {
         machine.chunks = world.disk.connect(answer -> input(_ -> answer.run()));
         machine.streamBytes = shard.id % 4 == 3 ? machine.streamBytes : 1;
         machine.pieceBytes = world.pieceBytes;
+        // Those also keep having to wait for their logs.
+        machine.sliceBytes = turnNanos == 0 ? 4 : machine.sliceBytes;
         engine.attach(machine);
         wakeAt(clock.nanos());
     }

@@ -27,6 +27,7 @@ final class Machine implements Host, Door {
     int level = Host.super.level();
     long streamBytes = Host.super.streamBytes();
     int pieceBytes = Host.super.pieceBytes();
+    int sliceBytes = Host.super.sliceBytes();
     long recovery;
     long clockAheadMillis;
     long revokedToken;
@@ -63,6 +64,11 @@ final class Machine implements Host, Door {
     @Override
     public int pieceBytes() {
         return pieceBytes;
+    }
+
+    @Override
+    public int sliceBytes() {
+        return sliceBytes;
     }
 
     @Override
