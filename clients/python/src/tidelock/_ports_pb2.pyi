@@ -261,7 +261,7 @@ class Request(_message.Message):
     def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., done: _Optional[int] = ..., puts: _Optional[_Iterable[_Union[Puts, _Mapping]]] = ..., takes: _Optional[_Iterable[_Union[Takes, _Mapping]]] = ..., cancel: bool = ..., forget: bool = ..., ping: bool = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., received: _Optional[int] = ..., feed_lost: bool = ..., leave: bool = ..., subscribe: _Optional[_Union[Subscribe, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms", "saved_through", "subscribed"]
+    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms", "saved_through", "stepped_through", "subscribed"]
     COMPLETED_FIELD_NUMBER: _ClassVar[int]
     DONE_SAVED_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
@@ -273,6 +273,7 @@ class Response(_message.Message):
     REDIRECT_FIELD_NUMBER: _ClassVar[int]
     REQUEST_GAP_MS_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    STEPPED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SUBSCRIBED_FIELD_NUMBER: _ClassVar[int]
     completed: _containers.RepeatedCompositeFieldContainer[Completed]
     done_saved: int
@@ -285,8 +286,9 @@ class Response(_message.Message):
     redirect: Redirect
     request_gap_ms: int
     saved_through: int
+    stepped_through: int
     subscribed: bool
-    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., saved_through: _Optional[int] = ..., subscribed: bool = ...) -> None: ...
+    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., stepped_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., subscribed: bool = ...) -> None: ...
 
 class Seek(_message.Message):
     __slots__ = ["acknowledge", "to", "trial", "where"]

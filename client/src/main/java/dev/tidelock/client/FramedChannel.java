@@ -17,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
@@ -258,8 +259,11 @@ final class FramedChannel {
         }
     }
 
-    /** Each read of a full socket also sends a window update, so a fast reader's may grow past Netty's 64 KiB. */
-    private static AdaptiveRecvByteBufAllocator readSizes() {
-        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, 512 << 10);
+    /**
+     * Each read of a full socket also sends a window update, so a fast reader's may grow past Netty's 64 KiB. An allocator that
+     * replaces a channel's own would read only once in each cycle of the loop.
+     */
+    private static RecvByteBufAllocator readSizes() {
+        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, 512 << 10).maxMessagesPerRead(8);
     }
 }

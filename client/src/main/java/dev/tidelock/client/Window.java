@@ -139,6 +139,12 @@ final class Window {
         return putBytes > flight.limitBytes() + BACKLOG_BYTES;
     }
 
+    /** Which share of the operations that await their answers come after that seq. */
+    double shareSentAfter(long seq) {
+        int sent = unsettled - unsent;
+        return sent == 0 ? 1 : Math.max(0, Math.min(1, (double) (next - 1 - unsent - seq) / sent));
+    }
+
     /** Whether {@link #fill} would find anything. */
     boolean hasSendable(long nowNanos) {
         sendFrom = Math.max(sendFrom, first);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,14 @@ class FlightTest extends ClientFixture {
     private static final List<Payload> MANY =
             Stream.generate(() -> VALUE).limit(10L * FIRST_PUTS).toList();
     private static final long FAST_NANOS = 1_000_000;
+
+    private static final Callback DEAF = new Callback() {
+        @Override
+        public void onOutcome(Outcome outcome) {}
+
+        @Override
+        public void onError(long seq, TidelockException error) {}
+    };
 
     private final Flight flight = new Flight();
 
@@ -43,11 +52,39 @@ class FlightTest extends ClientFixture {
     }
 
     @Test
+    void slowVotesAndCommitsDoNotHoldAWriterBackButItsOwnQueueDoes() {
+        roundTrip(FAST_NANOS);
+        roundTrip(5 * Flight.QUEUEING_NANOS, 0.04);
+        long peakBytes = flight.limitBytes();
+        assertThat(peakBytes).isBetween(5 * Flight.FIRST_BYTES / 2, 3 * Flight.FIRST_BYTES);
+
+        roundTrip(5 * Flight.QUEUEING_NANOS, 0.5);
+        assertThat(flight.limitBytes()).isLessThanOrEqualTo(peakBytes / 2);
+    }
+
+    @Test
+    void onlySentPutsThatNoStepHasCountAsQueued() {
+        Window window = new Window(MANY.size());
+        for (int put = 0; put < 10; put++) {
+            window.add(VALUE, new Call(DEAF, null, false));
+            if (put == 7) {
+                assertThat(window.fill(Request.newBuilder(), 0)).isEqualTo(8);
+            }
+        }
+
+        assertThat(window.shareSentAfter(6)).isEqualTo(0.25);
+        assertThat(window.shareSentAfter(8)).isZero();
+        assertThat(window.shareSentAfter(0))
+                .as("from a server that gives no advice")
+                .isOne();
+    }
+
+    @Test
     void aLimitThatIsNotUsedDoesNotGrow() {
         flight.sent(VALUE);
         long bytes = flight.bytes();
         flight.settled(VALUE);
-        flight.answered(bytes, FAST_NANOS);
+        flight.answered(bytes, FAST_NANOS, 1);
         assertThat(flight.limitBytes()).isEqualTo(Flight.FIRST_BYTES);
     }
 
@@ -112,7 +149,7 @@ class FlightTest extends ClientFixture {
         flight.sent(VALUE);
         long bytes = flight.bytes();
         flight.turnedAway(VALUE);
-        flight.answered(bytes, FAST_NANOS);
+        flight.answered(bytes, FAST_NANOS, 1);
         assertThat(flight.limitBytes()).isOne();
 
         for (int trips = 0; trips < 200; trips++) {
@@ -122,6 +159,10 @@ class FlightTest extends ClientFixture {
     }
 
     private void roundTrip(long waitedNanos) {
+        roundTrip(waitedNanos, 1);
+    }
+
+    private void roundTrip(long waitedNanos, double queuedShare) {
         while (!flight.isFull()) {
             flight.sent(VALUE);
         }
@@ -129,7 +170,7 @@ class FlightTest extends ClientFixture {
         while (flight.bytes() > 0) {
             flight.settled(VALUE);
         }
-        flight.answered(bytes, waitedNanos);
+        flight.answered(bytes, waitedNanos, queuedShare);
     }
 
     private Stream<Puts> sentRuns() {

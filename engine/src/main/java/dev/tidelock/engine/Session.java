@@ -39,6 +39,11 @@ public interface Session {
         done(seq);
     }
 
+    /** The highest seq that is settled, or that a step in progress has taken up. It is 0 if that is not known. */
+    default long steppedThrough() {
+        return 0;
+    }
+
     void put(long seq, Value value, long timeoutNanos);
 
     /** A put that does not belong in this partition. Unless it repeats one that was accepted, it is rejected in those words. */

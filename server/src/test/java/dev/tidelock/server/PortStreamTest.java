@@ -122,6 +122,7 @@ class PortStreamTest {
             assertThat(response.getNotCompleted(0).getRefused()).isEqualTo("timeout");
             assertThat(response.getDoneSaved()).isEqualTo(1);
             assertThat(response.getRequestGapMs()).isEqualTo(7);
+            assertThat(response.getSteppedThrough()).isEqualTo(9);
         }
     }
 

@@ -157,6 +157,11 @@ final class StubShard implements Leadership, Engine {
             }
 
             @Override
+            public long steppedThrough() {
+                return 9;
+            }
+
+            @Override
             public void withdraw(long seq) {
                 heard.add("withdraw " + seq);
             }

@@ -218,6 +218,11 @@ public final class PortSession implements Session {
     }
 
     @Override
+    public long steppedThrough() {
+        return lane == null ? 0 : Math.max(lane.cursor, lane.position()) - 1;
+    }
+
+    @Override
     public void identify(long asker) {
         ticket = asker;
     }

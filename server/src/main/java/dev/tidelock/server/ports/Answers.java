@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class Answers implements Caller {
     private final Opened venue;
 
     private final Consumer<PortResponse> sink;
+    private final LongSupplier steppedThrough;
     private final BooleanSupplier congested;
     private final BooleanSupplier crowded;
     private final Runnable flush = this::flush;
@@ -82,8 +84,10 @@ final class Answers implements Caller {
             LongConsumer waited,
             Opened venue,
             Consumer<PortResponse> sink,
+            LongSupplier steppedThrough,
             BooleanSupplier congested,
             BooleanSupplier crowded) {
+        this.steppedThrough = steppedThrough;
         this.crowded = crowded;
         this.congested = congested;
         this.leadership = leadership;
@@ -324,6 +328,7 @@ final class Answers implements Caller {
             outcomes.completed().inc(completions.count());
             double gapNanos = leadership.requestGapNanos() * (crowded.getAsBoolean() ? GAP_IN_A_CROWD : 1);
             rest.setRequestGapMs((int) Math.round(gapNanos / 1e6));
+            rest.setSteppedThrough(steppedThrough.getAsLong());
         }
         var response = new PortResponse(completions, rest.build());
         completions = completions.next();

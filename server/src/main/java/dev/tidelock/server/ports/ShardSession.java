@@ -82,6 +82,7 @@ public final class ShardSession {
                         .setWithdrawn(client.open().getWithdraw())
                         .build(),
                 this::handOver,
+                () -> session == null || route.operation() != Operation.PUT ? 0 : session.steppedThrough(),
                 () -> clientIsBehind || inTransit.get() > MOST_IN_TRANSIT,
                 () -> ports.metrics().openStreams() > CROWD);
     }
