@@ -193,7 +193,6 @@ class HistoryTimesTest {
                 .isInstanceOf(AssertionError.class);
     }
 
-    /** Expected to fail, as the known issues say. */
     @Test
     void aResultThatACancelCameTooLateForIsListedBeforeIt() {
         start(
@@ -218,9 +217,7 @@ class HistoryTimesTest {
                 .toList();
 
         assertThat(out.taken).hasSize(1);
-        assertThat(ports).contains("result", "cancel");
-        assertThatThrownBy(() -> assertThat(ports).containsSubsequence("result", "cancel"))
-                .isInstanceOf(AssertionError.class);
+        assertThat(ports).containsSubsequence("result", "cancel");
     }
 
     @Test
