@@ -7,6 +7,7 @@ import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Planner.Tolerance;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.load.ServerLoad;
@@ -89,6 +90,10 @@ public final class Balancer {
     private Spread lastSpread = Spread.NONE;
     private Set<String> lastStandIns = Set.of();
     private boolean allAnswered;
+
+    /** Servers were added, and the cluster has not been evened out since they got their copies. */
+    private boolean grown;
+
     private double reviewed = Double.NaN;
     private double lastShift = Double.NEGATIVE_INFINITY;
     private double lastFailover = Double.NEGATIVE_INFINITY;
@@ -117,9 +122,12 @@ public final class Balancer {
             List<Decision> needed = Planner.plan(wary, Tolerance.WIDE, verdict);
             int enough = shifted && !verdict.due().isEmpty() ? 1 : UPHEAVAL;
             boolean few = needed.size() < enough && needed.stream().noneMatch(Decision.Lead.class::isInstance);
-            if (few || (isTurbulent(now) && !shifted) || !spread.differsFrom(evenedOut)) {
+            boolean newcomersReady =
+                    grown && seen.catalog().dataShards().stream().noneMatch(Shard::moving);
+            if (!newcomersReady && (few || (isTurbulent(now) && !shifted) || !spread.differsFrom(evenedOut))) {
                 return needed;
             }
+            grown &= !newcomersReady;
             lastUpheaval = now;
         }
         evenedOut = spread;
@@ -159,6 +167,7 @@ public final class Balancer {
         lastStandIns = standIns;
         if (spread.differsFrom(lastSpread)) {
             lastShift = isTurbulent(now) && spread.hasServersOf(lastSpread) ? lastShift : now;
+            grown |= spread.hasMoreServersThan(lastSpread);
             lastSpread = spread;
         }
     }

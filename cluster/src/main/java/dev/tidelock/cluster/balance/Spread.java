@@ -37,6 +37,10 @@ record Spread(Map<PartName, Double> shares, Set<String> servers) {
         return earlier.equals(NONE) || servers.equals(earlier.servers);
     }
 
+    boolean hasMoreServersThan(Spread earlier) {
+        return !earlier.equals(NONE) && !earlier.servers.containsAll(servers);
+    }
+
     /** Whether servers have come or gone since then, or much of the load has passed to other parts. */
     boolean differsFrom(Spread earlier) {
         double gained = shares.entrySet().stream()

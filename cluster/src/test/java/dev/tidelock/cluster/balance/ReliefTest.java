@@ -119,6 +119,16 @@ class ReliefTest {
         assertThat(world.decisionsSince(stopped)).isZero();
     }
 
+    @Test
+    void addedServersGetWorkThoughNoMachineIsOverloaded() {
+        World world = settled(9, 100_000);
+        double added = world.now;
+        world.grow(3);
+        world.run(5);
+
+        assertThat(world.decisionsSince(added)).isPositive();
+    }
+
     private static World settled(int machines, double rate) {
         World world = new World(1, machines, rate);
         world.run(60);
