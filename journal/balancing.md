@@ -1,6 +1,6 @@
 # Balancing by measured load
 
-The manual has [today's rules](../docs/internals/balancing.md). This page has the reasons.
+The manual has [today's rules](../docs/internals/balancing.md). This page has the reasons, and [another](relief-by-need.md) those for when it acts.
 
 ## Problem
 

@@ -59,13 +59,13 @@ Each row is six seeds of 300 s, and adds to the row above. *Late* is the share o
 | *Instead of the next, any machine's largest part may have a shard cleared* | *384* | *0.5%* | *838* | *2.3%* |
 | So may a part that is over its slowed machine's whole share | 260 | 0.5% | 536 | 2.5% |
 
-So the model's puts are late a fifth to two fifths as often, for about as many moves. Waiting for harm alone had cut the moves to a third, and left as many puts late.
+So the model's puts are late a fifth to two fifths as often, for about as many moves. An earlier form that only waited for harm made a third to two thirds fewer moves, and left more puts late.
 
 **Clearing a shard first sent the hottest part round the cluster.** A part that is dearer than it is reckoned makes its machine seem slow, and the next one too. It now needs a margin, and moves at most once in ten minutes for that reason.
 
 **In a cluster that was behind everywhere,** six servers on nine shared cores, every connector suffered, and those that caught up in turn looked like a shift of the load. That made 18 moves in 15 s. General lateness now counts for nothing.
 
-**Added servers got work only by chance** under a moderate load: when a crowded start had made an old one seem slow. The end-to-end test of that stalled twice once a slow spell no longer counted. Adding a server now evens the cluster out by itself.
+**Added servers got work only by chance** under a moderate load: when a crowded start had made an old one seem slow. The end-to-end test of that stalled twice, probably because a past slow spell no longer counted. Adding a server now evens the cluster out by itself.
 
 ## On the 80 machines again
 
@@ -83,4 +83,4 @@ One run had the table's last design, among other changes, and busier hosts. The 
 | The less busy follower succeeds | On 32 cores the servers differed by under a quarter, and no thread of a successor was full. On 80 machines the followers of the hottest shards are already cleared. A follower with a shorter log cannot win without first fetching the rest, which would lengthen every failover. Its gain was not measured. |
 | Keeping hot parts off shards that fail over to one server | One server's death moves one shard, so two meet only after two faults. |
 | A first placement by expected load | Nothing knows it, and the balancer changed a new cluster's catching up by only 2 s. |
-| A shorter pause in a move | It is three commits. The 500 to 700 above were on servers that compiled their code anew, which [was cured elsewhere](README.md). It was not measured again at full size. |
+| A shorter pause in a move | It is three commits. The 500 to 700 above were on servers that still [threw compiled code away](no-speculation.md), which is the likely cause of the rest. It was not measured again. |
