@@ -17,5 +17,3 @@ A first version did not wait for a round whose vote was overdue. On busy cores, 
 **What remains.** A cancel does not wait for a lease that another shard decides, since that may be in doubt for long. Such a lease may be listed after the cancel.
 
 **Test.** `HistoryTimesTest.aCancelFollowsTheFarResultsThatCountAsEarlier`, and `history_lists_cancel_too_early`.
-
-**Area:** history
