@@ -100,6 +100,7 @@ All developers, testers and reviewers that these pages mention are models.
 - [Admin changes name their version](admin-versions.md): a late call does nothing.
 - [Moving a running part](live-moves.md): no redeploy to change servers.
 - [Balancing by measured load](balancing.md): what moves, and when.
+- [When the balancer acts](relief-by-need.md): by the waits of puts, and the time that a machine has to spare.
 - [Upgrading one server at a time](rolling-upgrades.md): two releases in one cluster.
 - [Logged facts get types](typed-facts.md): one old spelling at the edge, and no writer of level 1.
 - [Data of earlier releases is converted once](converting-old-data.md): no old rules in live code.
@@ -164,6 +165,7 @@ All developers, testers and reviewers that these pages mention are models.
 - [Code that survives a fault](no-speculation.md): why servers compile every branch, and what that costs.
 - [The load generator's pauses and cost](open-takes-and-pauses.md): open takes, and what gives out at 800,000.
 - [A log that spans one snapshot](shorter-logs.md): the disk under a cold start.
+- [Flow control](flow-control.md): a backlog waits at its port, and not in the log that connectors share.
 - [Crowds of clients](crowds.md): 12,000 clients whose messages each carry little.
 - [The tail of a crowd](tail-of-a-crowd.md): each wait of a put among 12,000 clients, measured.
 - [One loop on a machine with cores to spare](one-machine.md): when a server needs more threads.
