@@ -17,9 +17,8 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Several hoarders stopped a connector that needed little](hoarders-stop-small-connector.md) | open | isolation |
 | [A `join` with very many groups slept on a smaller heap](many-keys-put-join-to-sleep.md) | open | isolation |
 | [A wide deploy stalls its shard](wide-deploy-stalls-shard.md) | open | isolation |
-| [A shard stopped after a restore into the same cluster](shard-stops-after-restore.md) | open | no_silent_loss |
+| [`recover` kept an empty shard in place of an intact one](forgotten-shard-gets-namesake.md) | open | no_silent_loss |
 | [A `jobs` that was never empty refused every edit behind it](busy-jobs-refuse-every-edit.md) | open | operations |
-| [`status --check` passes while an item blocks a buffer](check-passes-while-item-blocks.md) | open | operations |
 | [A mend left letters with no way back](everyday-edit-strands-letters.md) | open | operations |
 | [A new writer before a fork and its join was refused](new-writer-is-refused.md) | open | operations |
 | [A plain subscriber was refused](plain-subscriber-is-refused.md) | open | operations |
@@ -31,7 +30,6 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A change of leader let younger requests pass](handover-passes-older-writer.md) | open | progress |
 | [A healthy server is called slow (fixed in part)](healthy-server-is-called-slow.md) | open | progress |
 | [A server that clients cannot reach gets its leads back](hidden-server-leads-again.md) | open | progress |
-| [Requests that lapse wait for seconds, and end as `unknown`](lapsing-requests-wait-for-verdicts.md) | open | progress |
 | [A large item made steps within one site wait for another](large-item-needs-cut-site.md) | open | progress |
 | [Two intact copies refuse each other when the partner and the witness are both down](lost-witness-shuts-out-third.md) | open | progress |
 | [A low input waits while the high one's bag lacks memory](low-input-waits-at-bag-without-memory.md) | open | progress |
@@ -39,15 +37,11 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [In `examples/release`, no cancel works once the bag is out of memory](release-cancel-waits-behind-bag.md) | open | progress |
 | [A crashed copy with no witness waited for the third](restart-while-site-is-cut.md) | open | progress |
 | [Takes that come and go hold up a put before a branching `lossy`](takes-spoil-branching-lossy.md) | open | progress |
-| [Bookings that nobody reads make a search try every pair](unread-bookings-search-every-pair.md) | open | progress |
 | [Upkeep made timers late](upkeep-makes-timers-late.md) | open | progress |
-| [A queue behind a `lossy` with `durability: site` lies at that site](queue-behind-lossy-lies-at-one-site.md) | open | saved |
-| [A cut-off site cannot read a queue that a bag sorts into](sorted-queue-stops-at-cut-site.md) | open | saved |
 | [A closed put fired after an outage](closed-put-fires-after-outage.md) | limit | delayed_or_refused |
 | [Two pages differed on whether a client's death withdraws its request](death-during-failover.md) | limit | delayed_or_refused |
 | [An erased worker put a report twice](erased-worker-repeats-report.md) | limit | exactly_once |
 | [A new name got a false 412](new-name-gets-412.md) | limit | exactly_once |
-| [`recover` kept an empty shard in place of an intact one](forgotten-shard-gets-namesake.md) | limit | no_silent_loss |
 | [Four rolled-back copies went on when the fifth returned](good-copy-returns-late.md) | limit | no_silent_loss |
 | [An admin call could act twice after a network partition](admin-call-acts-twice.md) | fixed | all_or_nothing |
 | [An undeploy that was called off was said to go on](called-off-change-said-to-go-on.md) | fixed | all_or_nothing |
@@ -293,6 +287,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A seek to a future time discarded items unseen](future-seek-skips-unseen.md) | fixed | faithful |
 | [Another key's job passed jobs that had been held back](held-back-jobs-are-passed.md) | fixed | faithful |
 | [A put is refused while a fallen round still holds it](held-put-is-judged-as-any-item.md) | fixed | faithful |
+| [`history` lists a cancel before a result that counted as earlier](history-lists-cancel-too-early.md) | fixed | faithful |
 | [A change or purge of a `jobs` forgot its confirming ports](idle-change-forgets-confirming-port.md) | fixed | faithful |
 | [Items were taken for running totals, and a channel's cells for one](items-pass-for-totals.md) | fixed | faithful |
 | [Join pairs one party with itself](join-pairs-one-party-with-itself.md) | fixed | faithful |
@@ -470,6 +465,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A rolled-back catalog is reported, but goes on](rolled-back-catalog-goes-on.md) | fixed | no_silent_loss |
 | [A split buffer acknowledges puts after its reading half is gone altogether](running-writer-feeds-lost-half.md) | fixed | no_silent_loss |
 | [A split buffer went on acknowledging puts after its reading half was put back](running-writer-feeds-restored-buffer.md) | fixed | no_silent_loss |
+| [A shard stopped after a restore into the same cluster](shard-stops-after-restore.md) | fixed | no_silent_loss |
 | [Nothing worked on a shard whose servers were all gone, and `recover` hid what it gave up](shard-without-servers-cannot-be-recovered.md) | fixed | no_silent_loss |
 | [A copy that had shown a fork was spared](spared-copy-had-shown-a-fork.md) | fixed | no_silent_loss |
 | [A stream's error withdrew a saved take](stream-error-withdraws-saved-take.md) | fixed | no_silent_loss |
@@ -482,6 +478,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A change undid `move --to` while that server was down](change-forgets-moved-connector.md) | fixed | operations |
 | [After a change, a history had an item's take before its put](change-puts-take-before-put.md) | fixed | operations |
 | [A change was refused for dead letters that it could have kept](change-refused-for-dead-letters.md) | fixed | operations |
+| [`status --check` passes while an item blocks a buffer](check-passes-while-item-blocks.md) | fixed | operations |
 | [`check` proved a connector free of deadlock in which nothing could fire](check-says-none-of-dead-connector.md) | fixed | operations |
 | [`collect` failed for a writer that had put before a division](collect-fails-after-division.md) | fixed | operations |
 | [The console called a join's groups items](console-calls-groups-items.md) | fixed | operations |
@@ -495,6 +492,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [After a restore, `describe` gives another connector's definition](describe-shows-other-connector-after-restore.md) | fixed | operations |
 | [`drain` never ended while another machine was away](drain-never-ends.md) | fixed | operations |
 | [A restore drill consumed production's items](drill-reaches-production.md) | fixed | operations |
+| [`backup --keep` deleted the backups from before a disaster](empty-cluster-prunes-backups.md) | fixed | operations |
 | [One step on a fast clock froze `at`](fast-clock-freezes-at.md) | fixed | operations |
 | [Figures that misled](figures-that-misled.md) | fixed | operations |
 | [`undeploy --force` was refused while a step stayed in doubt](force-refused-in-doubt.md) | fixed | operations |
@@ -533,6 +531,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A restore forgot forgotten names](restore-forgets-forgotten-names.md) | fixed | operations |
 | [A restored shard left its neighbours stuck, while `status` was healthy](restored-half-stalls-buffer.md) | fixed | operations |
 | [`dead retry` denied what it had done](retried-letters-are-denied.md) | fixed | operations |
+| [A partition that was deployed again got the first one's settings](returning-partition-gets-firsts-settings.md) | fixed | operations |
 | [`deploy --partitions --reuse` met a bug](reuse-of-partitions-meets-bug.md) | fixed | operations |
 | [A space in `--history-key` hid steps](spaced-history-key-finds-nothing.md) | fixed | operations |
 | [Step ids came again](step-ids-repeat.md) | fixed | operations |
@@ -610,6 +609,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Introductions pushed a failover past 2 s](introductions-delay-failover.md) | fixed | progress |
 | [A waiting join stalled two queues](kept-buffer-stalls-its-reader.md) | fixed | progress |
 | [A pause stopped a cut-off site's queue, or slowed its next failover](lapsed-bearings-stop-cut-site.md) | fixed | progress |
+| [Requests that lapse wait for seconds, and end as `unknown`](lapsing-requests-wait-for-verdicts.md) | fixed | progress |
 | [A large put got no patience](large-put-gets-no-patience.md) | fixed | progress |
 | [Takes were refused beside large puts](large-put-has-takes-refused.md) | fixed | progress |
 | [The last call passes an older writer](last-call-passes-older-writer.md) | fixed | progress |
@@ -637,6 +637,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [One client's old gap used up another's wait](old-gap-uses-up-wait.md) | fixed | progress |
 | [An old log waited for a former member](old-log-waits-for-former-member.md) | fixed | progress |
 | [The oldest writer went last when the deciding server died](oldest-writer-goes-last.md) | fixed | progress |
+| [A link carried only 256 KiB in each cycle of its receiver's loop](one-read-in-a-cycle.md) | fixed | progress |
 | [One slow vote stalled a shard's own steps again and again](one-slow-vote-stalls-near-steps.md) | fixed | progress |
 | [A parked repeat held a `lossy` for 10 s](parked-repeat-holds-lossy.md) | fixed | progress |
 | [Results that passed a waiting error kept their room](passed-results-fill-disk.md) | fixed | progress |
@@ -644,6 +645,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [Polling subscribers stall a filtered broadcast](polling-readers-stall-filtered-broadcast.md) | fixed | progress |
 | [A take behind a priority was refused beside two items](priority-refuses-beside-items.md) | fixed | progress |
 | [A shard that was put back amid moves names no command](put-back-shard-names-no-command.md) | fixed | progress |
+| [All heavy readers stay at one follower](readers-stay-at-one-follower.md) | fixed | progress |
 | [A cut never stepped after `recover`](recovered-cut-never-steps.md) | fixed | progress |
 | [A request was refused just after another shard had acknowledged its partner](refused-after-far-step.md) | fixed | progress |
 | [A crash just after the partner's return left a shard waiting for the third copy](rejoined-pair-has-no-promise.md) | fixed | progress |
@@ -665,6 +667,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A put that needed two partners starved](two-partner-put-starves.md) | fixed | progress |
 | [A take starved though its two partners had met](two-partner-take-starves.md) | fixed | progress |
 | [Two servers at new addresses never found each other](two-servers-change-address.md) | fixed | progress |
+| [Bookings that nobody reads make a search try every pair](unread-bookings-search-every-pair.md) | fixed | progress |
 | [Unread failed jobs stopped all work](unread-failed-stops-all-work.md) | fixed | progress |
 | [An item that a filter drops ended a wait for two partners](unsuited-item-ends-wait.md) | fixed | progress |
 | [One error holds up all results on a nearly full disk](waiting-error-blocks-results.md) | fixed | progress |
@@ -687,11 +690,13 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A lost chunk stopped its whole shard](lost-chunk-wedges-catch-up.md) | fixed | saved |
 | [Many buffers stopped every backup](many-buffers-stop-backup.md) | fixed | saved |
 | [A promise outlived its partner's disk](promise-outlived-its-partners-disk.md) | fixed | saved |
+| [A queue behind a `lossy` with `durability: site` lay at that site](queue-behind-lossy-lies-at-one-site.md) | fixed | saved |
 | [A copy that knew it was behind led](ready-before-caught-up.md) | fixed | saved |
 | [`recover` warned of a loss that had not happened](recover-warns-of-no-loss.md) | fixed | saved |
 | [A new count of partitions ends a log's subscribers](repartition-ends-subscribers.md) | fixed | saved |
 | [A replay after a change of partitions skipped records](replay-across-repartition-skips.md) | fixed | saved |
 | [A fetched snapshot dropped an item's second copy](snapshot-drops-second-copy.md) | fixed | saved |
+| [A cut-off site could not read a queue that a bag sorts into](sorted-queue-stops-at-cut-site.md) | fixed | saved |
 | [A connector outside its placement could not be purged](unmet-placement-stops-upkeep.md) | fixed | saved |
 | [A malformed `revoked.txt` ended a live reader's take](bad-revocations-lapse-live-take.md) | fixed | security |
 | [`status` passed a faulty `revoked.txt`](bad-revocations-pass-status.md) | fixed | security |
@@ -699,6 +704,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [The first repeat ended the wait for the others](first-repeat-ends-wait-for-rest.md) | fixed | security |
 | [A saved take ended with its client's former token](former-token-ends-saved-take.md) | fixed | security |
 | [One service read another's items in the history](history-shows-other-services-items.md) | fixed | security |
+| [An interrupted `adopt` or `recover` left a revoked token working](interrupted-adopt-revives-token.md) | fixed | security |
 | [A token that is a moment late ends a partitioned writer](late-token-ends-unopened-partition.md) | fixed | security |
 | [A token with 250 grants worked in no gRPC client](long-token-fails-over-grpc.md) | fixed | security |
 | [`recover` revives a revoked token](recover-revives-revoked-token.md) | fixed | security |
