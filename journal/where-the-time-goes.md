@@ -221,3 +221,7 @@ Three of the second run's 36 load machines could not deploy, so it lacked their 
 |---|---|
 | One site's 26 servers are cut off for 15 s | The rate went on. The longest wait was 5.5 s, just after the cut healed. Single connectors were 2 to 4 s behind for 40 s more. |
 | All 80 lose power | Puts completed again 7 s after the servers were started, and at up to 1,620,000 a second. Most load machines had caught up 40 s after the cut, and a few were still 20 to 35 s behind. |
+
+## After the speed work of 0.7.0
+
+**Question.** Does this build hold Quaymark at 800,000 and `keyed` at 1,200,000 for ten minutes? What does a kill of the hottest leaders cost at 400,000? And what breaks under overload, or when a whole site with its clients is cut off?
