@@ -70,6 +70,18 @@ All ran as above, but at 170,000, and some runs had two of them. Six runs on 32 
 | A second thread for clients, on three cores | 782, 643, against 578, 631 | Answers waited at most 35 ms for the one. |
 | Copying a store's outcomes by whole pages | Not built | The copy is 2 to 5 ms of a build that takes 20 to 100. |
 
+## On 80 machines
+
+Quaymark at 400,000, at b4c1308e2, with one kill for each cell. The goal is 400 ms.
+
+| The hottest leader of | `manifest` | `clearance` | `gate` |
+|---|--:|--:|--:|
+| Longest wait | 257 | 256; **522** | **971** |
+| [With 0.6.0](takeover.md#on-80-machines) | 303 | 651 | 381 |
+
+`gate`'s successor led 130 ms after the old leader was last heard, and its waits then stayed between 650 and 971 for four seconds. So it completed no more than arrived. No profile was taken.
+A restarted server that took the hottest `clearance` back cost 1,368 ms. It had skipped its drill, which the other two that returned ran for 17 s.
+
 ## What stands in the way
 
 - **Dear steps finish last.** In the four runs on 32 cores at 450,000, the longest wait that the probe saw was a `gate`'s. Some had puts and takes, and planned 14 to 280 steps in 100 ms for half a second, where 2,000 arrive.
