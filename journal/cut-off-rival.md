@@ -44,7 +44,7 @@ The figures are from `Lockstep`, with round trips of 40 ms, 32 puts open, and fo
 | **A [mesh](meshes.md)** | 361, 45 | 12 |
 
 In a mesh each step is decided at the home of its source, so no fragment decides one in which it has no part. That needs no new commit protocol.
-A region is now made a mesh if a fragment with `durability: site` could decide for others. A root with copies at several sites was the other way to narrow the bug, but a fragment below the root can hold an end too.
+A region with `durability: site` is now made a mesh if any fragment could decide for others. A root with copies at several sites was the other way to narrow the bug, but a fragment below the root can hold an end too.
 
 **The bug remains** where the region cannot be a mesh, or has over five rivals for an end. It also remains where a cut takes most of the copies of an ordinary shard, as with two sites.
 

@@ -43,19 +43,30 @@ Nine servers at three sites shared ten cores, and each run took 12 s. None had a
 
 | Shape | Requests a second | Steps a second | p99, ms | Longest |
 |---|--:|--:|--:|--:|
-| Row of 7 | 5,000 | 1,121 | 250 | 346 |
-| | 10,000 | 2,207 | 210 | 253 |
-| Ring of 7 | 5,000 | 1,108 | 204 | 256 |
+| `tows`, two runs each | 5,000 | 1,121; 1,112 | 250; 210 | 346; 285 |
+| | 10,000 | 2,207; 2,185 | 210; 168 | 253; 208 |
+| Closed to a ring | 5,000 | 1,108 | 204 | 256 |
 | | 10,000 | 2,203 | 206 | 253 |
+| With nine tugs | 6,500 | 1,413 | 176 | 216 |
+| | 13,000 | 2,857 | 183 | 213 |
 
 ## Cost
 
-A client whose requests lapse runs in batches of one round. Without timeouts that pass, a step pays one test for each of its ends, and rounds are as before.
+A client whose requests lapse runs in batches of one round. Otherwise a step pays one test for each of its ends.
+These ran once each, on ten cores beside other work, so the differences are noise. They include the [change to the search](unread-bookings-search-every-pair.md).
+
+| Workload | Before | After |
+|---|---|---|
+| A quarter of Quaymark, 120,000 a second on 3 servers | 32.7 µs a put, p99 72 ms | 32.5 µs, 66 ms |
+| `funnel` on 12 servers | 12,172 puts a second, p99 65 ms | 12,831, 62 ms |
+| `corridor` on 12, at 10,000 | p99 92 ms | 52 ms |
+| `ring` on 12 | 696 puts a second, fairness 0.41 | 723, 0.41 |
 
 ## Tests
 
-`LapsingRequestsTest`, `lapsing_requests_wait_for_verdicts`, and `sim/seeds lapsing`. The simulator's bound had started each request's clock when it came first in line, and no client had over 12 open. With a rule for backlogs and clients that keep 300 open, the old code broke it in 7 seeds of 30.
+`LapsingRequestsTest`, `lapsing_requests_wait_for_verdicts`, and `sim/seeds lapsing`. The simulator's bound had started each request's clock when it came first in line, and no client had over 12 open. With a rule for backlogs the old code broke it in 7 seeds of 30, with 300 open. That first rule also failed three seeds that had no such backlog, and now asks that the request itself is long overdue. With 100 open, the old code breaks it in seed 7.
 
 **What remains.** A row of up to five stays a tree. With `--patience 0`, its root then borrows the ends anew for each step, and one of five had waits of 1.3 s. That is within the tree's bound.
+A verdict that is too costly for a turn takes no census. And takes that have a step with a [starving low put](../choice-of-root.md#gaps-in-a-far-high-stream) wait as long as it does.
 
 **Area:** progress

@@ -26,4 +26,13 @@ Only that item is kept back, so a stream of new ones cannot stop the port. A bor
 
 **Tests.** `LargeItemsTest.norIfTheirFiltersAreCostly`, and `large_item_needs_cut_site --costly`. With six writers and a take every 50 ms the old code passed, which had hidden the 8 MiB. It fails with a take every 8 ms, so both paces are run.
 
+## On busy cores
+
+With `--costly`, the script still failed 4 runs of 10 under load. Several questions send an end upwards when they run out, and which one did was not found.
+
+**Fix.** None of them should be able to. A region with `durability: site` is now a [mesh](../meshes.md) if, in a tree, any fragment could decide steps without a part in them. Before, only the site's own fragment counted.
+In a mesh a step is decided at the home of its source, whatever its filters cost. The script then passed 10 runs of 10, two at a time on three cores that other work shared. `DoubtTest.norDoesOneWhoseCopiesAreAllAtOneSite` has the case.
+
+**Cost.** Such a region does not fold, and its rivals take turns of a round each. A running one changes at its next deploy of a change. One that [cannot be a mesh](../../docs/architecture.md#rings-and-meshes) keeps the bug.
+
 **Not built.** Running the whole survey on another thread. It reads and changes the live view. So a fragment that holds an end already, and whose survey runs out on something other than a sieve, still keeps the end until that survey ends in time.

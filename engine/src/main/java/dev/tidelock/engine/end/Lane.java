@@ -106,8 +106,9 @@ public abstract class Lane {
         return draining;
     }
 
+    /** A lane that has been dropped must not be heard of again, since another may have its id. */
     public void setDraining(boolean now) {
-        if (draining != now) {
+        if (draining != now && end.lane(id) == this) {
             draining = now;
             end.region.report(this);
             end.changed();
