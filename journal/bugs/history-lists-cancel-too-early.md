@@ -4,7 +4,7 @@ A model that checked a record against 0.6.0 saw about 70 cancels that were liste
 
 **Cause.** A result whose round is under way counts as earlier than a cancel, which waits inside the buffer for it. The cancel's own step was decided at once, and a history lists steps as they are decided.
 
-**Fix.** If the connector has a history, the cancel's step waits for the rounds at `result`, `work` or a bag's output that its shard decides. No further one begins meanwhile (`RightOfWay`), so a stream of results cannot starve it.
+**Fix.** If the connector has a history, the cancel's step waits for the rounds at `result`, `work` or a bag's output. No further one begins meanwhile (`RightOfWay`), so a stream of results cannot starve it.
 A first version did not wait for a round whose vote was overdue. On busy cores, the script then found one cancel in five too early.
 
 | Rejected on paper | Why |
@@ -14,6 +14,6 @@ A first version did not wait for a round whose vote was overdue. On busy cores, 
 
 **Cost.** With a history, a cancel's put is answered up to one round later, and beside a silent worker's shard only when that round is given up. Its items leave no later than before.
 
-**What remains.** A cancel does not wait for a lease that another shard decides, since that may be in doubt for long. Such a lease may be listed after the cancel.
+**What remains.** A cancel does not wait for a lease whose deciding shard is out of reach, since promise 5 forbids that. If the lease was given, it may be listed after the cancel.
 
-**Test.** `HistoryTimesTest.aCancelFollowsTheFarResultsThatCountAsEarlier`, and `history_lists_cancel_too_early`.
+**Test.** `HistoryTimesTest` has a result, a stream of renewals and a lease. The script is `history_lists_cancel_too_early`.

@@ -125,8 +125,7 @@ public final class KeyedBuffer extends Region {
                         .filter(kind::goesBeforeCancels)
                         .mapToObj(end -> queues.get(end).outer)
                         .toList(),
-                // A round that another shard decides may be in doubt for long.
-                end -> end.unreserved > 0 || (end.uses + end.reserved > 0 && part.self.equals(end.owner)),
+                end -> end.uses + end.reserved + end.unreserved > 0 && !end.ownerIsLost(),
                 runNext);
         couple(queues.subList(0, queues.size() - 1).stream()
                 .map(queue -> queue.outer)
@@ -565,7 +564,7 @@ public final class KeyedBuffer extends Region {
         public void holdsChanged() {
             BufferEnd outer = queues.get(end).outer;
             // Work may have waited for a reason to let go, or for a round that came to nothing.
-            if (!outer.isHeld() && (!settled || kind.awaitsRounds() || rightOfCancels.isClaimed())) {
+            if ((!outer.isHeld() && (!settled || kind.awaitsRounds())) || rightOfCancels.isClaimed()) {
                 absorb.schedule();
                 stir();
             }

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The times of a history's steps and of a log's items, under wrong clocks and new leaders. */
 class HistoryTimesTest {
@@ -133,6 +135,35 @@ class HistoryTimesTest {
                         .map(step -> step.operations().getFirst().end()))
                 .contains("result")
                 .endsWith("cancel");
+    }
+
+    /** The gate's shard decides the lease. If that falls silent, the cancel's put waits no longer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andALeaseThatAnotherShardDecides(boolean fallsSilent) {
+        start(
+                "(in, gate, work, result, out, cancel, gone) { sync(w, work) syncdrain(w, gate)"
+                        + " cancellablejobs<\"value\", \"1d\", 2, 9>(in, w, result, out, out, cancel, gone) }",
+                "gate=1 work=1 w=0 in=0 cancel=0",
+                DAY_MILLIS);
+        cluster.spread(100);
+        put(1);
+        cluster.open("work").take();
+        disk.run(300);
+        cluster.open("gate").put(Service.item(0));
+        disk.run(60);
+        assertThat(cluster.host(0).count("prepares")).isOne();
+        cluster.host(1).paused = fallsSilent;
+        Service canceller = cluster.open("cancel");
+        canceller.put(Service.item(1));
+        disk.run(1500);
+
+        assertThat(canceller.completions()).isOne();
+        if (!fallsSilent) {
+            assertThat(steps(Period.ANY)).hasSize(3);
+            assertThat(steps(Period.ANY).getLast().operations().getFirst().end())
+                    .isEqualTo("cancel");
+        }
     }
 
     @Test
