@@ -108,7 +108,7 @@ public abstract class Lane {
 
     /** A lane that has been dropped must not be heard of again, since another may have its id. */
     public void setDraining(boolean now) {
-        if (draining != now && end.lane(id) == this) {
+        if (draining != now && equals(end.lane(id))) {
             draining = now;
             end.region.report(this);
             end.changed();
