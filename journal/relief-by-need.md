@@ -58,8 +58,9 @@ Each row is six seeds of 300 s, and adds to the row above. *Late* is the share o
 | A large part leaves only for a clearly better machine, and a slow follower's gain is not counted | 252 | 0.9% | 539 | 2.7% |
 | *Instead of the next, any machine's largest part may have a shard cleared* | *384* | *0.5%* | *838* | *2.3%* |
 | So may a part that is over its slowed machine's whole share | 260 | 0.5% | 536 | 2.5% |
+| With all the rules below, as it is today | 300 | 0.7% | 607 | 2.2% |
 
-So the model's puts are late a fifth to two fifths as often, for about as many moves. An earlier form that only waited for harm made a third to two thirds fewer moves, and left more puts late.
+So the model's puts are late a quarter to a third as often, for as many moves with Quaymark and two fifths more with `keyed`. An earlier form that only waited for harm made a third to two thirds fewer moves, and left more puts late.
 
 **Clearing a shard first sent the hottest part round the cluster.** A part that is dearer than it is reckoned makes its machine seem slow, and the next one too. It now needs a margin, and moves at most once in ten minutes for that reason.
 
@@ -76,11 +77,25 @@ One run had the table's last design, among other changes, and busier hosts. The 
 | A cold server took its shard back while its host took a quarter of its time. It had no idle time for 25 s, and a `dispatch` fell 7 s behind. | Its compiling excused its waits for a core. | A machine with no time to spare can do no more than it does. |
 | The hottest `manifest` gained only 5% on its backlog for 80 s. One follower was slow, so the other saved and fed for two. | A large part did not move for a follower. | It does, if it suffers and the follower has been slow for 20 s. |
 
+### Kills at 400,000
+
+One run at b4c1308e, on quiet hosts.
+
+| Fault | Longest wait | What the balancer did |
+|---|--:|---|
+| Kill of the hottest `manifest`'s leader | 257 | Nothing for the successor |
+| Of the hottest `clearance`'s, twice | 256; 522 | The same |
+| Of the hottest `gate`'s | **971** | Its successor had lost a quarter of its time, and led another busy shard. Relief began after 2.0 s, and the waits were over after 4. |
+| The first `clearance` shard returns to its restarted server | **1,368** | Nothing |
+
+That server had not drilled, while those of `manifest` and `gate` drilled for 17 s. `WarmUps` judges how busy a shard is by its log. This one logged 35 records and 1 KB a second, as a participant does that
+skips its shares. **That is still so.** The leader should say how busy it is.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| The less busy follower succeeds | On 32 cores the servers differed by under a quarter, and no thread of a successor was full. On 80 machines the followers of the hottest shards are already cleared. A follower with a shorter log cannot win without first fetching the rest, which would lengthen every failover. Its gain was not measured. |
+| The less busy follower succeeds | On 32 cores the servers differed by under a quarter, and no thread of a successor was full. On 80 machines the followers of the hottest shards are already cleared. A follower with a shorter log cannot win without first fetching the rest, which would lengthen every failover. Its gain was not measured, and it might have spared the `gate` above. |
 | Keeping hot parts off shards that fail over to one server | One server's death moves one shard, so two meet only after two faults. |
 | A first placement by expected load | Nothing knows it, and the balancer changed a new cluster's catching up by only 2 s. |
 | A shorter pause in a move | It is three commits. The 500 to 700 above were on servers that still [threw compiled code away](no-speculation.md), which is the likely cause of the rest. It was not measured again. |
