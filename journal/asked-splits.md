@@ -28,6 +28,7 @@ With seven servers on three busy cores and 10 ms between sites, a single put tha
 One Python writer with many puts open had 26,000 and 52,000 dropped a second, against 36,000 and 70,000.
 
 If its reader is then out of reach, the `lossy` waits, and so does a bag that would pass an item over. That cannot be helped: the reader may have taken an item, or else the reader would have to wait.
+A pool that waits so is out of the search, and can hold up a younger request that needs only its oldest item. The simulator's check of progress skips such a region during the partition.
 
 The first build also split fifos whose being *empty* is a reason, as before a priority's high input. A seed showed the price: fifos are mostly empty, so a cut-off writer stopped the low input, or a pool, elsewhere. Those stay whole, at their reader.
 
