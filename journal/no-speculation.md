@@ -24,6 +24,7 @@ Two clusters of three servers ran side by side on nine cores, under `quarter` at
 | One trap for each method (`PerMethodTrapLimit=1`) | No speculation | 1,622 against 1,319 | 31.2 against 31.2 | 3.8 against 1.8 |
 
 On 32 cores at 600,000, where the compilers find idle cores, one pair of kills cost 983 against 1,073.
+With all of 0.7.0's changes, kills there at 450,000 cost 819, 643 and 963, against 0.6.0's 692, 799 and 729. So **a gain is shown only where the successor has no core to spare.**
 
 ## Choice
 
@@ -52,3 +53,5 @@ A lambda then takes 9 ns again, and 35 more in code that is not yet optimised. `
 | Compact object headers | They were on already. |
 
 **Wrong guesses.** That guessing only types would keep most of the speed: in a cluster it was as dear as guessing nothing. And that the lambdas explained what the engine's benchmark lost, which was 22%: it lost nothing when only their intrinsic was turned off.
+
+**Left.** On 80 machines, a server took its shard back 5 s after its restart with no drill, and puts waited 1,368. A copy drills only if it applies records during one look of 250 ms, and that one probably applied none. The cause was not confirmed.
