@@ -35,6 +35,9 @@ The third design ran on 32 cores, with a new cluster offered 600,000. The runs t
 
 On a disk that syncs rarely, a commit is slow however little is ahead of it, and 512 KiB in 80 ms is only 6 MB/s. That is the likely cause of the first two, and why the least window is now three times that. It was not isolated.
 
+**The first window.** It began at its least, and the figures here are of that. But a new leader whose log saved nothing then never reached the 8 MiB at which its host stops taking input, which `EngineHostTest` showed.
+It now begins at 8 MiB, which was not measured. A log that stalls after the window has shrunk still lets puts gather at the ports, up to the limits that hold for a slow reader.
+
 **Shares.** With equal shares the small backlogs end first, and the hottest connector, which has the least headroom, finishes alone. Shares in proportion to the queue at the port would never correct themselves, since `Flight` sizes that queue by the rate.
 So a grant follows the square root. At 220,000 the slowest 1% then waited 3.7 s at most, and with equal shares 3.8: **no gain was shown**.
 

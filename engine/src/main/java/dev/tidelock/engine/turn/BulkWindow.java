@@ -16,6 +16,9 @@ final class BulkWindow {
     /** Commits are also slow for reasons that a smaller window does not cure, and the shard must then still keep up. */
     static final int LEAST_SLICES = 24;
 
+    /** Until a commit has been late, a new leader has no reason to hold back more than its host does. */
+    static final int FIRST_SLICES = 128;
+
     /** The target is twice the fastest commit and this, which covers the gaps between records and the usual jitter. */
     private static final long QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -30,7 +33,7 @@ final class BulkWindow {
     private int untimedCommits;
     private long openBytes;
     private long cutBytes;
-    private double slices = LEAST_SLICES;
+    private double slices = FIRST_SLICES;
     private long fastestNanos = MEMORY_NANOS;
     private long fastestBeforeNanos = MEMORY_NANOS;
     private long period;

@@ -35,7 +35,7 @@ class LogSharesTest {
     void aBacklogAwaitsTheLogWhileAQuietPartGoesOn() {
         Flood flood = new Flood(0);
         flood.fire();
-        assertThat(flood.steps).isEqualTo(1 + BulkWindow.LEAST_SLICES);
+        assertThat(flood.steps).isEqualTo(1 + BulkWindow.FIRST_SLICES);
         assertThat(shares.awaitRecord()).isTrue();
 
         LogShares.Share quiet = shares.new Share(() -> 0);

@@ -18,16 +18,20 @@ class BulkTest {
         Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
         Service writer = cluster.open("in");
         Service reader = cluster.open("out");
-        reader.takeAll(BACKLOG.size());
+        reader.takeAll(3 * BACKLOG.size());
         cluster.run(20);
-
         cluster.hostOf("in").saveMillis = 100;
+        int earlier = 2 * BACKLOG.size();
+        writer.putAll(BACKLOG);
+        writer.putAll(BACKLOG);
+        cluster.runUntil(5000, () -> writer.completions() == earlier);
+
         writer.putAll(BACKLOG);
         cluster.run(50);
-        assertThat(writer.session.steppedThrough()).isBetween(1000L, 5000L);
+        assertThat(writer.session.steppedThrough() - earlier).isBetween(1000L, 5000L);
 
-        cluster.runUntil(5000, () -> writer.completions() == BACKLOG.size());
-        assertThat(reader.taken).isEqualTo(BACKLOG);
+        cluster.runUntil(5000, () -> writer.completions() == earlier + BACKLOG.size());
+        assertThat(reader.taken.subList(earlier, reader.taken.size())).isEqualTo(BACKLOG);
     }
 
     @Test
@@ -36,6 +40,7 @@ class BulkTest {
         Service writer = cluster.open("in");
         Service reader = cluster.open("out");
         reader.takeAll(BACKLOG.size());
+        cluster.hostOf("in").machine.sliceBytes = 4 << 10;
         cluster.spread(40);
 
         writer.putAll(BACKLOG);
