@@ -71,6 +71,7 @@ All developers, testers and reviewers that these pages mention are models.
 - [Five copies](five-copies.md): a start that spares a silent server, and the replies that it has forgotten.
 - [Hollow copies](hollow-copies.md): a rebuild that a majority depends on.
 - [Takeovers](takeover.md): where the time of a failover goes, stage by stage.
+- [A new leader's first frame](first-frame.md): fewer crossings after a failover, and what still stands in the way at the peak.
 - [A slow server gives up its leads](slow-servers.md): leaders that are slow but alive.
 - [The catalog, and finding leaders without it](catalog.md): members and deployments, off the path of steps.
 - [A hundred thousand connectors](many-connectors.md): totals, indexes, deltas and pages, so that costs follow the work.

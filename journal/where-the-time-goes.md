@@ -225,3 +225,60 @@ Three of the second run's 36 load machines could not deploy, so it lacked their 
 ## After the speed work of 0.7.0
 
 **Question.** Does this build hold Quaymark at 800,000 and `keyed` at 1,200,000 for ten minutes? What does a kill of the hottest leaders cost at 400,000? And what breaks under overload, or when a whole site with its clients is cut off?
+
+One cluster ran b4c1308e2. Its hosts were quiet, as in [the runs of 0.6.0](#release-060), so compare it with those, and not with the two busy clusters above.
+For the ten-minute runs, load came from the 36 machines of 45 that had lost least to their hosts.
+
+### Quaymark at 800,000, for ten minutes
+
+**It was not held, by one writer.** No run had a violation.
+
+| | 0.6.0 | Now | Limit | Ratio |
+|---|--:|--:|--:|--:|
+| Typical put | 27 | 26 | 14 | 1.9 |
+| Slowest 1% | 79 | 70 | 30 | 2.3 |
+| Slowest 1% of `clearance`; of its worst client | About 100; 412 | 76; 124 | | |
+| Slowest 1% of far puts to `gate` | About 100 | 69 and 76 | | |
+| The worst client's p99, where 250 is allowed | 412 | 782 | | |
+| MB/s that the busiest machine sent to peers | 93 | 73 | 60 to 97 | |
+
+The limits are [counted as before](#quaymark-at-800000). The median load machine's p99 for a second was 52.
+
+| Phase, in seconds from its start | Half of the machines are done | 90% | The last | Why the last was last |
+|---|--:|--:|--:|---|
+| A new server leads its shard | 14.0 | 14.2 | 14.4 | All wait for the eightieth to join. |
+| The 156 connectors are deployed | 0.3 | 0.6 | 0.8 | Five load machines heard of it only 28 s later. The cause was not found. |
+| A load machine's typical wait is under 200 ms for the rest of the warm-up | 0 | 0 | 0 | These servers had already run at 400,000. |
+
+| Cores of a server's machine, of 2 | Mean | Median | 90% | Most |
+|---|--:|--:|--:|--:|
+| Computing in the server | 0.44 | 0.44 | 0.59 | 0.63 |
+| Sending and receiving: the kernel and the tunnels | 0.51 | 0.51 | 0.65 | 0.71 |
+| Waiting for the host | 0.11 | 0.07 | 0.27 | 1.05 |
+| Idle, waiting for messages | 0.89 | 0.88 | 1.09 | 1.71 |
+| *The server's threads that wait for a core* | 0.28 | 0.26 | 0.42 | 0.57 |
+| *Share of the time with the disk busy* | 0.21 | 0.21 | 0.27 | 0.49 |
+| *MB/s sent to peers; to clients* | 14; 16 | 11; 13 | 26; 30 | 73; 76 |
+| *A commit, in ms* | 9 | 8 | 13 | 19 |
+
+**The last was last because of a slower machine.** Until second 585 no put had waited a second. Then the host of one follower of the hottest `manifest` took 1.1 to 1.2 of its two cores.
+The other follower had to feed all four readers, with up to 138 MB/s, and commits took 35 to 44 in place of 13. The writer stayed about 0.8 s behind for the last 15 s, which is over 1% of its puts.
+Every writer to the other kinds of connector had a p99 under 125. The balancer made 153 moves in the ten minutes.
+
+### Kills at 400,000
+
+Each server was started again 6 s after its kill. The target is 400.
+
+| The killed server led a part of the hottest | Longest wait | Why |
+|---|--:|---|
+| `manifest` | 257 | |
+| `clearance`, at site a | 256 | |
+| `clearance`, at site b | 522 | |
+| `gate` | 971 | Its successor was slow and had a `clearance` of its own. It stayed behind for 4 s, until the balancer had relieved it. |
+| The first `clearance`'s server takes its shard back | 1,368 | It [skipped its drill](relief-by-need.md), since a shard that leaves its shares out of its log looks idle. |
+
+### What stands in the way now
+
+- **A hot shard cannot leave a slowed follower quickly.** The hottest `manifest` needs both followers to feed its readers, and nothing moves a copy. That alone kept 800,000 from being held.
+- **The successor is not chosen.** It is whichever follower wins the election, however slow or busy. On 32 cores, [the first second after a kill](first-frame.md#what-stands-in-the-way) is no quicker than with 0.6.0.
+- **Packets.** The kernel and the tunnels still take more than the server does: by [a fit of the samples](waits-between-servers.md#what-stands-in-the-way-on-80-machines), 61 µs for a packet with data.
