@@ -24,13 +24,11 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A plain subscriber was refused](plain-subscriber-is-refused.md) | open | operations |
 | [A second crash while the third copy was away stopped the shard](crash-while-third-away.md) | open | progress |
 | [A shard waits for a dead server that was leaving it](dead-leaver-blocks-shard.md) | open | progress |
-| [A far writer starves behind a rival's doomed rounds](doomed-rounds-starve-far-writer.md) | open | progress |
 | [With 6,000 clients on four cores, puts wait tens of seconds after a kill](failover-many-clients.md) | open | progress |
 | [Items that grew stopped their connector at twice its limit](growing-items-stop-at-ceiling.md) | open | progress |
 | [A change of leader let younger requests pass](handover-passes-older-writer.md) | open | progress |
 | [A healthy server is called slow (fixed in part)](healthy-server-is-called-slow.md) | open | progress |
 | [A server that clients cannot reach gets its leads back](hidden-server-leads-again.md) | open | progress |
-| [A large item made steps within one site wait for another](large-item-needs-cut-site.md) | open | progress |
 | [Two intact copies refuse each other when the partner and the witness are both down](lost-witness-shuts-out-third.md) | open | progress |
 | [A low input waits while the high one's bag lacks memory](low-input-waits-at-bag-without-memory.md) | open | progress |
 | [After a planned stop, only one of the other two copies is enough](planned-stop-then-other-fails.md) | open | progress |
@@ -576,9 +574,11 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A crash while a copy was being remade stopped the shard](crash-during-replacement.md) | fixed | progress |
 | [Over 1,024 writers at a full `join` kept its partner out](crowded-join-starves-partner.md) | fixed | progress |
 | [A take in a crowded, cut region got no verdict](crowded-take-gets-no-verdict.md) | fixed | progress |
+| [A cut connector starves while others catch up](cut-writer-starves-while-others-catch-up.md) | fixed | progress |
 | [A bad item blocked a full connector](dead-letters-block-full-connector.md) | fixed | progress |
 | [A server that dies during `copies 3` is never replaced](death-in-conversion-is-never-replaced.md) | fixed | progress |
 | [A distant site never got its shard back](distant-site-never-leads.md) | fixed | progress |
+| [A far writer starves behind a rival's doomed rounds](doomed-rounds-starve-far-writer.md) | fixed | progress |
 | [A step in doubt held up all the clients of its port](doubt-blocks-other-clients.md) | fixed | progress |
 | [A drill went on while its server took over two shards](drill-slows-takeover.md) | fixed | progress |
 | [A reader that polls eagerly gets almost nothing from a broadcast across sites](eager-poller-starves-broadcast.md) | fixed | progress |
@@ -610,6 +610,7 @@ An area is a folder of the [fault scripts](../../faults/README.md): that of the 
 | [A waiting join stalled two queues](kept-buffer-stalls-its-reader.md) | fixed | progress |
 | [A pause stopped a cut-off site's queue, or slowed its next failover](lapsed-bearings-stop-cut-site.md) | fixed | progress |
 | [Requests that lapse wait for seconds, and end as `unknown`](lapsing-requests-wait-for-verdicts.md) | fixed | progress |
+| [A large item made steps within one site wait for another](large-item-needs-cut-site.md) | fixed | progress |
 | [A large put got no patience](large-put-gets-no-patience.md) | fixed | progress |
 | [Takes were refused beside large puts](large-put-has-takes-refused.md) | fixed | progress |
 | [The last call passes an older writer](last-call-passes-older-writer.md) | fixed | progress |
