@@ -59,9 +59,10 @@ Lowering them only for our own, Netty's, gRPC's and protobuf's code gained and c
 
 ## The whole rate from the first second
 
-Quaymark at 600,000 on 32 cores should have caught up within 60 s, and the aim was 20. It [took 27 to 46 s](shorter-logs.md), and over 48 in a machine's first run. **The aim was missed.**
+Quaymark at 600,000 on 32 cores should have caught up within 60 s, and the aim was 20. In turn with 0.6.0 it took 30, 26 and 27 s, against 30, 51 and 17. **The aim was missed.**
+[Earlier runs](shorter-logs.md), before [flow control](../docs/internals/flow-control.md), took 27 to 46 s, and over 48 in a machine's first.
 
-| In the best run | |
+| In the best of those | |
 |---|---|
 | Thousands of puts in the first seconds | 41, 224, 397, 467, 507, 542, 618 |
 | So the backlog | 1.4 million |
