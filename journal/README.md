@@ -158,6 +158,7 @@ All developers, testers and reviewers that these pages mention are models.
 ## Speed
 
 - [What the fixes of 0.7.0 cost Quaymark](cost-of-fixes-in-0.7.0.md): nothing that three runs show.
+- [Faults at the peak, beside 0.6.0](peak-of-0.7.0.md): no second wave after a kill, the same first second, and slower calm ones.
 - [The baseline](baseline.md): the commit against which speed is measured.
 - [Where the time went after the baseline](speed.md): the first profiles.
 - [One loop for sockets, Raft and the engine](one-loop.md): no thread hops for a put.

@@ -265,6 +265,14 @@ The limits are [counted as before](#quaymark-at-800000). The median load machine
 The other follower had to feed all four readers, with up to 138 MB/s, and commits took 35 to 44 in place of 13. The writer stayed about 0.8 s behind for the last 15 s, which is over 1% of its puts.
 Every writer to the other kinds of connector had a p99 under 125. The balancer made 153 moves in the ten minutes.
 
+### `keyed` at 1,200,000, for ten minutes
+
+**It was not held.** The typical put took 34, the slowest 1% 110, and the worst client's p99 was 549. The longest wait was 1,974, and the median load machine's p99 for a second was 78.
+The mean machine computed for 0.54 of a core, sent and received for 0.60, lost 0.16 and idled for 0.67. A commit took 13.
+
+No one kind was last: the p99 was 98 for `manifest`, 119 for `clearance`, and 151 for the farthest `gate`. Six times a connector fell 1 to 2 s behind for 2 to 5 s.
+The hosts had become busier, and took over a core from six of the 36 load machines.
+
 ### Kills at 400,000
 
 Each server was started again 6 s after its kill. The target is 400.
@@ -276,6 +284,12 @@ Each server was started again 6 s after its kill. The target is 400.
 | `clearance`, at site b | 522 | |
 | `gate` | 971 | Its successor was slow and had a `clearance` of its own. It stayed behind for 4 s, until the balancer had relieved it. |
 | The first `clearance`'s server takes its shard back | 1,368 | It [skipped its drill](relief-by-need.md), since a shard that leaves its shares out of its log looks idle. |
+
+### Pushed until it breaks
+
+[The manual](../docs/real-machines.md#a-sites-cut-and-power-loss) has a site's cut and a loss of all power, at 1,200,000. Nothing was lost, and no operator was needed.
+**What broke is the share of those that are behind.** While the others caught up at 1,400,000 to 1,650,000, the hottest `dispatch` and `berthing` fell further behind, from 16 s to 25 and 33.
+Their steps are dear, and [parts that are behind get equal time](first-frame.md#what-stands-in-the-way), which is the likely cause. It was not isolated.
 
 ### What stands in the way now
 
