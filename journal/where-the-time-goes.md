@@ -291,6 +291,9 @@ Each server was started again 6 s after its kill. The target is 400.
 **What broke is the share of those that are behind.** While the others caught up at 1,400,000 to 1,650,000, the hottest `dispatch` and `berthing` fell further behind, from 16 s to 25 and 33.
 Their steps are dear, and [parts that are behind get equal time](first-frame.md#what-stands-in-the-way), which is the likely cause. It was not isolated.
 
+Offered 2,000,000 for 40 s, the same machines completed 1,976,000, with a typical put of 78 and no violation. A few connectors fell up to 33 s behind.
+That is more than the 1,700,000 that was [counted as their limit](#quaymark-at-800000), so that count is too low: a packet carries more at this rate.
+
 ### What stands in the way now
 
 - **A hot shard cannot leave a slowed follower quickly.** The hottest `manifest` needs both followers to feed its readers, and nothing moves a copy. That alone kept 800,000 from being held.
