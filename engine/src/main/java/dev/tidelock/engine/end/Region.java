@@ -232,7 +232,11 @@ public abstract class Region {
     }
 
     private static boolean hasSeveral(Fragment fragment, End.Kind kind) {
-        return fragment.ends().stream().filter(end -> end.kind() == kind).count() > 1;
+        int count = 0;
+        for (End end : fragment.ends()) {
+            count += end.kind() == kind ? 1 : 0;
+        }
+        return count > 1;
     }
 
     private static boolean onlyPassesOn(Fragment.Atom atom) {

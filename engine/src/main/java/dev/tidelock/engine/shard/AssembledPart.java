@@ -409,11 +409,14 @@ final class AssembledPart {
     }
 
     private static boolean isServed(Fragment fragment, Map<String, Buffer> definitions) {
-        return fragment.ends().stream()
-                .filter(end -> end.kind() == End.Kind.POP)
-                .flatMap(end -> Stream.ofNullable(definitions.get(end.name())))
-                .flatMap(buffer -> Stream.ofNullable(buffer.keyed()))
-                .anyMatch(Primitive.Keyed::servesByName);
+        for (End end : fragment.ends()) {
+            Buffer buffer = end.kind() == End.Kind.POP ? definitions.get(end.name()) : null;
+            Primitive.Keyed keyed = buffer == null ? null : buffer.keyed();
+            if (keyed != null && keyed.servesByName()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void forEachClient(Consumer<ClientLane> work) {
